@@ -39,7 +39,11 @@ impl Pages {
         });
         let standing = self.outages.iter().filter(|it| it.mended_at.is_none());
         // An alert keeps its label when another root cause takes over, but a line's id follows its cause.
-        let firing = standing.map(|it| TrackedFault { id: id_of(&it.sample.fault), pages: true, ..it.tracked() });
+        let firing = standing.map(|it| TrackedFault {
+            id: id_of(&it.sample.fault),
+            pages: true,
+            ..it.tracked()
+        });
         let young = self.samples.iter().filter(|it| it.is_listed);
         let young = young.map(|it| {
             let latest = self.found.get(&id_of(&it.fault)).filter(|_| it.steps.is_empty());

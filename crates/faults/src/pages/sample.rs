@@ -292,14 +292,6 @@ impl Pages {
                 }
                 _ => {}
             }
-            if sample.is_listed && sample.is_mild && sample.opened.position > ledger.oldest() {
-                // A verdict's black hole shows that a claimed destination did work.
-                let verdict = ledger.verdict(sample.opened.position)?.unwrap_or_default();
-                let mut lost = verdict.violations.iter().filter(|it| it.kind == Kind::BlackHole);
-                sample.is_mild = sample.opened.or_before
-                    || sample.probe.kind != Kind::BlackHole
-                    || lost.all(|it| it.finding == Some(Row::DeadEnd));
-            }
             (sample.seen, sample.has_stood) = (now, true);
             standing.extend(is_plain.then_some((sample, header)));
         }

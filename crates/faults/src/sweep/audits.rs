@@ -39,6 +39,8 @@ pub(super) struct Agenda<'a> {
     pub scope: &'a Scope,
     pub claims: &'a Claims,
     pub owed: &'a [Owed],
+    /// Headers that did work, and that their own switch now denies.
+    pub fenced: &'a [Headers],
     pub gains: &'a [Gain],
     /// What each harmful step moved, oldest first.
     pub harmed: &'a [Scope],
@@ -198,7 +200,8 @@ impl Auditor<'_> {
             let is_plain = |it: &Fault| plain.iter().any(|own| own.cause == it.cause);
             let nearness = |it: &&Fault| (is_plain(it), last_switch(it) == switch);
             let mut fault = alike.iter().rev().max_by_key(nearness).expect("it has one").clone();
-            if !is_plain(&fault) {
+            let is_diverted = self.agenda.claims.diverted.holds(Key::of(&self.header_of(&fault)));
+            if !is_plain(&fault) && !is_diverted {
                 fault.cause = format!("{} {LOST}", switch.map_or("the network", Name::as_str));
                 (fault.witness.addresses, fault.prefixes) = Default::default();
             }
@@ -253,7 +256,8 @@ impl Auditor<'_> {
             let (vrf, known) = (&fault.witness.header.vrf, shown.len());
             shown.extend(fault.witness.addresses.iter().map(|it| (vrf.clone(), it.clone())));
             if shown.len() > known {
-                self.findings.found.push(Found { fault, origin: Origin::Cause, is_mild: true });
+                let is_mild = !self.agenda.fenced.iter().any(|it| it.hold(&self.header_of(&fault)));
+ self.findings.found.push(Found { fault, origin: Origin::Cause, is_mild });
             }
         }
     }

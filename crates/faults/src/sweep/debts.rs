@@ -169,6 +169,11 @@ impl Owed {
         self.parts.iter().map(Part::range).collect()
     }
 
+    pub fn headers(&self) -> Headers {
+        let fields = if let Demand::Delivery(fields) = self.demand { fields } else { Match::ANY };
+        Headers::new(fields, self.scope())
+    }
+
     /// Its part in a scope, if it has one.
     pub fn within(&self, scope: &Scope) -> Option<Self> {
         let parts = self.parts.iter().flat_map(|it| {

@@ -166,7 +166,7 @@ impl Account {
     }
 
     pub fn due(&self, range: KeyRange) -> impl Iterator<Item = KeyRange> {
-        let debts = self.debts.values().flat_map(|it| it.within(range));
+        let debts = self.debts.values().flat_map(move |it| it.within(range));
         debts.filter(|(_, debt)| debt.retired_by.is_empty()).map(|(part, _)| part)
     }
 
@@ -248,11 +248,7 @@ impl Account {
         );
         for (&fields, lost) in &occasion.said.lost.found {
             let ranges = lost.ranges().iter().flat_map(|&it| news(&demand_of(&fields), it));
-            self.lose(
-                occasion,
-                moves,
-                Headers::new(fields, difference(&ranges.collect(), &told)),
-            );
+            self.lose(occasion, moves, Headers::new(fields, difference(&ranges.collect(), &told)));
         }
         let unknown = &occasion.said.lost.unknown;
         if let Some(witness) =

@@ -77,12 +77,23 @@ pub(super) async fn sweep(
     past.account.settle(&mut engine, &claims);
     let gains = past.gains(&claims, &claimed, network);
     let (since_restore, owed) = (past.account.since_restore.take(), past.account.close());
-    let (owed, dormant) = split_off_dormant(&owed, &scope, &claimed);
+    // Nothing is due in a removed VRF, and no route to a loopback that is gone, until those are back.
+    let (owed, dormant) = split(&owed, |it| match it.demand {
+        Demand::RouteOn(_) => intersection(&it.scope(), &claimed),
+        Demand::Delivery(_) => intersection(&it.scope(), &scope),
+    });
+    // What its own switch has again but denies stays owed, yet its losses are no longer that step's.
+    let (behind_denies, owed) = split(&owed, |it| {
+        let own = it.switch.as_ref().and_then(|it| claims.by_switch.get(&network.switch_id(it)?));
+        own.map(|own| difference(&intersection(&it.scope(), own), &claims.diverted)).unwrap_or_default()
+    });
     let denied = past
         .denials
         .close(source, (&window, &sweep.debts), (&claims, &claimed), &past.gained)
         .await?;
-    claims.fragile_matches.extend(denied.iter().flat_map(|it| it.matches_in(&scope)));
+    let fenced = behind_denies.iter().filter(|it| it.retired_by.is_empty()).map(Owed::headers);
+    let fenced = Vec::from_iter(fenced.chain(denied.iter().cloned()));
+    claims.fragile_matches.extend(fenced.iter().flat_map(|it| it.matches_in(&scope)));
 
     let (mut accepted, mut suspended) =
         (sweep.debts.accepted.clone(), sweep.debts.suspended.clone());
@@ -95,7 +106,7 @@ pub(super) async fn sweep(
     past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
     let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_empty()).map(Owed::scope));
     let wanted =
-        union(unpaid.iter().chain([&claims.fragile]).chain(denied.iter().map(|it| &it.within)));
+        union(unpaid.iter().chain([&claims.fragile]).chain(fenced.iter().map(|it| &it.within)));
     let unwanted = hidden::unwanted(&unused, (&claims, &all_claimed), &wanted, network);
     let mut acceptances =
         Acceptances::new((&window, from), old, past.expectations, &past.witnesses, wanted);
@@ -117,6 +128,7 @@ pub(super) async fn sweep(
             scope: &scope,
             claims: &claims,
             owed: &owed,
+            fenced: &fenced,
             gains: &gains,
             harmed: &past.harmed,
             watches: &sweep.watches,
@@ -139,7 +151,7 @@ pub(super) async fn sweep(
             false => vec![it],
         }
     });
-    let owed = owed.chain(dormant).collect();
+    let owed = owed.chain(dormant).chain(behind_denies).collect();
     // A loop has another cause while it is overlapped.
     acceptances.lapsed.retain(|it| {
         findings.counted.contains(&it.cause) || it.is_overlapped_by(&acceptances.suspended)
@@ -189,11 +201,15 @@ pub(super) async fn sweep(
     })
 }
 
-/// Nothing is due in a removed VRF, and no route to a loopback that is gone, until those are back.
-fn split_off_dormant(all: &[Owed], scope: &Scope, claimed: &Scope) -> (Vec<Owed>, Vec<Owed>) {
-    let due_in = |it: &Owed| if matches!(it.demand, Demand::RouteOn(_)) { claimed } else { scope };
-    let dormant = all.iter().filter_map(|it| it.within(&difference(&it.scope(), due_in(it))));
-    (all.iter().filter_map(|it| it.within(due_in(it))).collect(), dormant.collect())
+/// Cuts each debt into a part, and the rest.
+fn split(all: &[Owed], part_of: impl Fn(&Owed) -> Scope) -> (Vec<Owed>, Vec<Owed>) {
+    let (mut parts, mut rest) = (Vec::new(), Vec::new());
+    for owed in all {
+        let part = part_of(owed);
+        parts.extend(owed.within(&part));
+        rest.extend(owed.within(&difference(&owed.scope(), &part)));
+    }
+    (parts, rest)
 }
 
 /// What any switch claims in a scope, which may lie outside the shard.

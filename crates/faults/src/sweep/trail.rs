@@ -195,8 +195,9 @@ impl Trail {
             let meant = Meant { expected_at: step, ..Meant::new(all) };
             if kind == Kind::Loop && self.reshapes_an_unmeant_loop([before, after]) {
                 let steps = before.findings_of(topic).filter(|it| it.row == Row::On);
-                self.suspended
-                    .extend(is_worse.then(|| (overlap(None, before.digests(steps)), meant)));
+                self.suspended.extend(
+                    is_worse.then(|| (overlap(None, before.digests(steps)), meant.clone())),
+                );
             } else {
                 self.meant.extend(new.iter().map(|it| meant.passed_to(it, step)));
             }

@@ -114,7 +114,7 @@ impl Trial {
             rng: StdRng::seed_from_u64(seed),
         };
         if seed.is_multiple_of(3) {
-            let intent = json!({"id": "web", "must": "reach", "match": {"dst": RACKS[1]}});
+            let intent = json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[1]}});
             own.scene.world.declare(&intent);
         }
         own.follow(&[]);
@@ -205,6 +205,14 @@ impl Trial {
         }
     }
 
+    fn due(&self, header: &Header, kind: Kind) -> Due {
+        let mut waived = self.scene.world.waivers.iter().map(|it| &it.expect);
+        match waived.any(|it| it.kind == kind && it.matching.holds(header)) {
+            true => Due::No,
+            false => self.stories[header].due(kind),
+        }
+    }
+
     /// Returns how many headers had to page, and how many to be silent although they had a finding.
     fn judge(&mut self) -> Result<[usize; 2], String> {
         self.scene.settle();
@@ -217,7 +225,7 @@ impl Trial {
             for (header, story) in &self.stories {
                 let names_it =
                     |it| named(it).iter().any(|own| own.holds(header.family, header.dst));
-                let due = story.due(kind);
+                let due = self.due(header, kind);
                 if due == Due::Yes && !alerts.clone().any(|it| is_grave(it) && names_it(it)) {
                     let dst = header.family.address(header.dst);
                     return Err(format!(
@@ -234,7 +242,7 @@ impl Trial {
             {
                 let own = self.stories.iter().filter(|it| dst.holds(it.0.family, it.0.dst));
                 let least = if is_grave(alert) { Due::Either } else { Due::Mild };
-                if own.map(|it| it.1.due(kind)).max() < Some(least) {
+                if own.map(|it| self.due(it.0, kind)).max() < Some(least) {
                     return Err(format!("{dst} is named needlessly by {alert}"));
                 }
             }

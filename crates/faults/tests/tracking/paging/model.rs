@@ -177,25 +177,34 @@ impl Facts {
             self.debt = None;
         } else if old.is_delivered(header) {
             let ends = old.oracle.ends_from(header, &ALL);
-            let home = old.claimers(header).into_iter().find(|&it| ends.contains(&(it, End::Delivered)));
+            let home =
+                old.claimers(header).into_iter().find(|&it| ends.contains(&(it, End::Delivered)));
             let left = home.filter(|it| !new.claimers(header).contains(it));
             let filtered = step.ops().find_map(|(_, op)| match op {
                 Op::SetFilter(it) if it.matching.holds(header) => it.matching.dst?.as_prefix(),
                 _ => None,
             });
             let rack = left.unwrap_or(step.changes[0].switch);
-            let claimed = left.map(|it| old.route(it, header).unwrap().0).or(filtered).unwrap_or(host(header));
-            let longer = left.and_then(|it| new.route(it, header)).map(|it| it.0).filter(|it| claimed.covers(*it));
+            let claimed = left
+                .map(|it| old.route(it, header).unwrap().0)
+                .or(filtered)
+                .unwrap_or(host(header));
+            let longer = left
+                .and_then(|it| new.route(it, header))
+                .map(|it| it.0)
+                .filter(|it| claimed.covers(*it));
             let debt = Debt {
                 since,
                 rack,
- is_indirect: left.is_none(),
+                is_indirect: left.is_none(),
                 claimed,
                 lost: longer.unwrap_or(claimed),
                 retired: BTreeMap::new(),
                 is_in_doubt: false,
             };
-            self.debt = (expected.is_empty() && home.is_none_or(|it| link_owner(header) != Some(it))).then_some(debt);
+            self.debt = (expected.is_empty()
+                && home.is_none_or(|it| link_owner(header) != Some(it)))
+            .then_some(debt);
         } else if let Some(debt) = &mut self.debt {
             debt.retired.retain(|switch, length| !new.leads_on(*switch, header, *length));
             let writes = |op: &Op| {
@@ -204,7 +213,7 @@ impl Facts {
             for (switch, _) in step.ops().filter(|it| writes(it.1)) {
                 let is_about_it = |it: &&Match| {
                     switch == debt.rack
- || debt.is_indirect && old.claimers(header).contains(&switch)
+                        || debt.is_indirect && old.claimers(header).contains(&switch)
                         || it.dst.is_some_and(|dst| debt.claimed.covers(dst.enclosing()))
                 };
                 let length = old.route(switch, header).map_or(0, |it| it.0.length());
@@ -264,12 +273,17 @@ impl Facts {
                 self.provisional.extend(&begun & &is_listed);
             }
         }
-        for cause in (&(&old & &new) & &self.meant).into_iter().filter(|_| kind == Kind::BlackHole && !is_expected) {
+        for cause in (&(&old & &new) & &self.meant)
+            .into_iter()
+            .filter(|_| kind == Kind::BlackHole && !is_expected)
+        {
             let is_astray = |it: &&Finding| {
                 let Site::Entry(entry, _) = it.site else { return false };
                 let [came, comes] = cuts.map(|cut| cut.losses(header, &[entry], true));
                 let is_new = added.contains(it) && cuts.iter().any(|it| it.is_delivered(header));
-                it.kind == kind && comes.contains(&cause) && (is_new || !came.contains(&cause) && !came.is_disjoint(&unmeant))
+                it.kind == kind
+                    && comes.contains(&cause)
+                    && (is_new || !came.contains(&cause) && !came.is_disjoint(&unmeant))
             };
             let mistakes = BTreeSet::from_iter(has.iter().filter(is_astray).cloned());
             if !mistakes.is_empty() {
@@ -339,7 +353,7 @@ impl Cut {
     }
 
     fn losses(&self, header: &Header, entries: &[SwitchId], is_due: bool) -> BTreeSet<Cause> {
- let (named, mut causes) = (|it: SwitchId| self.network().switch_name(it), BTreeSet::new());
+        let (named, mut causes) = (|it: SwitchId| self.network().switch_name(it), BTreeSet::new());
         for &entry in entries {
             for (switch, end) in self.oracle.ends_from(header, &[entry]) {
                 // Only the translated header gets any further than its entry.
