@@ -329,21 +329,24 @@ impl Pages {
         let owed = self.debts.owed_since(header);
         sample.steps.extend(owed.or(is_unswept.then_some(&sample.opened)).map(Culprit::of));
         let is_lost = sample.probe.kind == Kind::BlackHole && (is_unswept || owed.is_some());
+        let mut all = self.samples.iter().chain(self.outages.iter().map(|it| &it.sample));
+        let is_its_own = |it: &&Sample| {
+            it.is_listed && it.shows(sample) && !(is_lost && it.steps.is_disjoint(&sample.steps))
+        };
         sample.fault.cause = match nearest {
             Some(fault) if !is_unswept && self.debts.accepts(&fault, header) => return false,
             Some(fault) => fault.cause,
-            None if is_lost || is_too_complex => {
-                let switch = sample.opened.switch.as_ref().or(sample.probe.entry.as_ref());
-                format!("{} {LOST}", switch.map_or("the network", Name::as_str))
-            }
-            // Nothing delivers it, but it may be claimed all the same, as by a translation.
-            None => {
-                let mut all = self.samples.iter().chain(self.outages.iter().map(|it| &it.sample));
-                let Some(listed) = all.find(|it| it.is_listed && it.shows(sample)) else {
-                    return false;
-                };
-                listed.fault.cause.clone()
-            }
+            // Nothing delivers it, but a sweep may count it all the same.
+            None => match all.find(is_its_own) {
+                Some(listed) if !(is_lost && listed.is_lost_everywhere()) => {
+                    listed.fault.cause.clone()
+                }
+                _ if is_lost || is_too_complex => {
+                    let switch = sample.opened.switch.as_ref().or(sample.probe.entry.as_ref());
+                    format!("{} {LOST}", switch.map_or("the network", Name::as_str))
+                }
+                _ => return false,
+            },
         };
         true
     }

@@ -23,7 +23,7 @@ use hopcheck_oracle::Oracle;
 
 use super::audits::{lacks_a_route, reach_of};
 use super::classes::{Class, Classes};
-use super::debts::{Accepted, Headers, Lapsed, Overlap, Suspended, other_fields, tidy};
+use super::debts::{Accepted, Debts, Headers, Lapsed, Overlap, Suspended, other_fields, tidy};
 use super::older::{self, Candidate};
 use super::ranges::{destinations, difference, host_of, intersection, prefixes, union};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
@@ -69,6 +69,7 @@ pub(super) struct Acceptances<'a> {
     old: Vec<(String, Arc<Headers>)>,
     old_suspended: Vec<Suspended>,
     old_provisional: Vec<Accepted>,
+    old_strays: BTreeMap<Header, BTreeSet<u64>>,
     expectations: Vec<Expectation>,
     /// The witnesses of unsafe verdicts.
     witnesses: &'a [Witnessed],
@@ -83,6 +84,7 @@ pub(super) struct Acceptances<'a> {
     refused: Vec<Accepted>,
     pub current: Vec<Accepted>,
     pub provisional: Vec<Accepted>,
+    pub strays: BTreeMap<Header, BTreeSet<u64>>,
     pub suspended: Vec<Suspended>,
     pub lapsed: Vec<Lapsed>,
 }
@@ -114,6 +116,8 @@ impl<'a> Acceptances<'a> {
             old,
             old_suspended,
             old_provisional: Vec::new(),
+            old_strays: BTreeMap::new(),
+            strays: BTreeMap::new(),
             provisional: Vec::new(),
             expectations,
             witnesses,
@@ -158,6 +162,8 @@ impl<'a> Acceptances<'a> {
         let mut headers = BTreeSet::from_iter(moved().filter_map(first_of));
         let witnesses = self.witnesses.iter().rev().map(|it| it.header);
         headers.extend(witnesses.filter(|it| whole.holds(Key::of(it))).take(most));
+        let strays = Vec::from_iter(self.strays.extract_if(.., |it, _| whole.holds(Key::of(it))));
+        headers.extend(strays.into_iter().map(|it| it.0).take(most));
         let in_order = [&rerouted, &expected, &whole].into_iter().flat_map(Scope::ranges);
         let followed = suspended.ranges().iter().flat_map(|it| classes.range(it.first..=it.last));
         let mut chosen = BTreeSet::from_iter(followed.map(|it| *it.1));
@@ -196,12 +202,17 @@ impl<'a> Acceptances<'a> {
         self.replay(source, headers).await
     }
 
-    /// These of the old acceptances hold only until their headers are delivered again.
-    pub fn take_provisional(&mut self, all: Vec<Accepted>) {
-        (self.provisional, self.old_provisional) = (all.clone(), all);
+    /// Takes over what else the last sweep knew of the acceptances in a scope.
+    pub fn recall(&mut self, debts: &Debts, scope: &Scope) {
+        self.provisional =
+            tidy(debts.provisional.iter().map(|it| it.cut(|own| intersection(own, scope))));
+        self.old_provisional = self.provisional.clone();
+        self.strays =
+            debts.strays.iter().filter(|it| scope.holds(Key::of(&it.0))).cloned().collect();
+        self.old_strays = self.strays.clone();
     }
 
-    /// Ends those for the classes that no replay has followed, as far as they are `claimed` again.
+    /// Ends what is provisional in the classes that no replay has followed, if they are `claimed` again.
     pub fn end_provisional(&mut self, claimed: &Scope) {
         let back = intersection(claimed, &self.undecided);
         for Accepted { cause, headers } in &mut self.provisional {
@@ -393,7 +404,10 @@ impl<'a> Acceptances<'a> {
             BTreeSet::from_iter(waiting.map(|(header, kind)| (self.class_of(&header), kind)));
         let overlapped = BTreeSet::from_iter(trails.iter().flat_map(Trail::overlapped).cloned());
         let (mut rulings, mut generalised, mut spoiled) = (Vec::new(), BTreeSet::new(), Vec::new());
-        for Trail { header, meant, suspended, seen, harmed } in trails {
+        for Trail { header, meant, suspended, strays, seen, harmed } in trails {
+            if !(strays.is_empty() || meant.is_empty() && suspended.is_empty()) {
+                self.strays.insert(header, strays);
+            }
             let class = self.class_of(&header);
             let seen = seen.filter(|it| it.network.has_vrf(header.vrf));
             let Some(Sight { faults, listed, network, .. }) = seen.as_deref() else {
@@ -512,7 +526,12 @@ impl<'a> Acceptances<'a> {
             let own = around.filter(|it| Some(it.header) == nearest);
             let suspended =
                 own.map(|it| (it.overlap.clone(), Meant::new(it.headers.clone().into()))).collect();
-            let mut trail = Trail { meant, suspended, ..Trail::new(header) };
+            // A step may have cut its class in two.
+            let (first, last) = (Header::to(header.vrf, header.family, 0), header);
+            let mut alike = self.old_strays.range(first..=last).rev().take(LEAST_CLASSES);
+            let alike = alike.find(|it| replay.classes.of(it.0) == replay.classes.of(&header));
+            let strays = alike.map(|it| it.1.clone()).unwrap_or_default();
+            let mut trail = Trail { meant, suspended, strays, ..Trail::new(header) };
             if trail.is_followed() {
                 trail.catch_up(replay.look(&header));
             }

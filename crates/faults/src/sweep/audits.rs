@@ -257,7 +257,7 @@ impl Auditor<'_> {
             shown.extend(fault.witness.addresses.iter().map(|it| (vrf.clone(), it.clone())));
             if shown.len() > known {
                 let is_mild = !self.agenda.fenced.iter().any(|it| it.hold(&self.header_of(&fault)));
- self.findings.found.push(Found { fault, origin: Origin::Cause, is_mild });
+                self.findings.found.push(Found { fault, origin: Origin::Cause, is_mild });
             }
         }
     }

@@ -39,6 +39,8 @@ pub struct Debts {
     pub(super) provisional: Vec<Accepted>,
     pub(super) suspended: Vec<Suspended>,
     pub(super) lapsed: Vec<Lapsed>,
+    /// For headers with an acceptance, the digests of the losses that nobody expected.
+    pub(super) strays: Vec<(Header, BTreeSet<u64>)>,
     /// Holds every destination that has a loss which counts, and isn't accepted.
     #[serde(with = "as_prefixes")]
     pub(super) losing: Scope,
@@ -193,6 +195,13 @@ impl Owed {
 
     fn holds(&self, header: &Header) -> bool {
         self.parts.iter().any(|part| part.range().holds(Key::of(header)))
+    }
+}
+
+impl Accepted {
+    /// The same for a part of its destinations.
+    pub fn cut(&self, part_of: impl Fn(&Scope) -> Scope) -> Self {
+        Self { cause: self.cause.clone(), headers: self.headers.to(part_of(&self.headers.within)) }
     }
 }
 
@@ -460,6 +469,7 @@ impl Debts {
         self.provisional.extend(other.provisional);
         self.suspended.extend(other.suspended);
         self.lapsed.extend(other.lapsed);
+        self.strays.extend(other.strays);
         self.since_restore.iter_mut().zip(other.since_restore).for_each(|(own, it)| own.merge(it));
         self.losing = union([&self.losing, &other.losing]);
         self.repaid = union([&self.repaid, &other.repaid]);

@@ -10,7 +10,7 @@ use hopcheck_model::{
 use super::acceptance::{Acceptances, Expectation, corners};
 use super::audits::{self, Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
-use super::debts::{Accepted, Debts, Demand, Headers, Owed, tidy};
+use super::debts::{Debts, Demand, Headers, Owed, tidy};
 use super::deliveries::{Nominations, Said};
 use super::denials::{self, Denials};
 use super::moves::{Moves, Survey, Switches};
@@ -85,7 +85,8 @@ pub(super) async fn sweep(
     // What its own switch has again but denies stays owed, yet its losses are no longer that step's.
     let (behind_denies, owed) = split(&owed, |it| {
         let own = it.switch.as_ref().and_then(|it| claims.by_switch.get(&network.switch_id(it)?));
-        own.map(|own| difference(&intersection(&it.scope(), own), &claims.diverted)).unwrap_or_default()
+        own.map(|own| difference(&intersection(&it.scope(), own), &claims.diverted))
+            .unwrap_or_default()
     });
     let denied = past
         .denials
@@ -110,11 +111,7 @@ pub(super) async fn sweep(
     let unwanted = hidden::unwanted(&unused, (&claims, &all_claimed), &wanted, network);
     let mut acceptances =
         Acceptances::new((&window, from), old, past.expectations, &past.witnesses, wanted);
-    let provisional = sweep.debts.provisional.iter().map(|Accepted { cause, headers }| Accepted {
-        cause: cause.clone(),
-        headers: headers.to(intersection(&headers.within, &own)),
-    });
-    acceptances.take_provisional(tidy(provisional));
+    acceptances.recall(&sweep.debts, &own);
     let (rerouted, touched) =
         (past.rerouted.into_iter().collect(), past.touched.into_iter().collect());
     acceptances.update(source, &rerouted, &touched).await?;
@@ -156,12 +153,8 @@ pub(super) async fn sweep(
     acceptances.lapsed.retain(|it| {
         findings.counted.contains(&it.cause) || it.is_overlapped_by(&acceptances.suspended)
     });
-    let [present, removed] = [intersection, difference].map(|cut| {
-        tidy(acceptances.current.iter().map(|Accepted { cause, headers }| Accepted {
-            cause: cause.clone(),
-            headers: headers.to(cut(&headers.within, &scope)),
-        }))
-    });
+    let [present, removed] = [intersection, difference]
+        .map(|cut| tidy(acceptances.current.iter().map(|it| it.cut(|own| cut(own, &scope)))));
     let accepted =
         tidy(audits::lasting(&mut engine, present, &findings.counted).into_iter().chain(removed));
     let mut provisional = tidy(acceptances.provisional);
@@ -181,6 +174,7 @@ pub(super) async fn sweep(
             unused,
             accepted,
             provisional,
+            strays: acceptances.strays.into_iter().collect(),
             suspended: acceptances.suspended,
             lapsed: acceptances.lapsed,
             denied: denials::within(denied, &losing),

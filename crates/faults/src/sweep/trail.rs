@@ -23,6 +23,8 @@ pub(super) struct Trail {
     /// By cause.
     pub meant: BTreeMap<String, Meant>,
     pub suspended: Vec<(Overlap, Meant)>,
+    /// The digests of its entries' losses that nobody expected.
+    pub strays: BTreeSet<u64>,
     pub seen: Option<Arc<Sight>>,
     /// The causes that it came to have as a verdict's witness, each with the headers that did so too.
     pub harmed: Vec<(String, Match)>,
@@ -88,8 +90,8 @@ impl Meant {
 
 impl Trail {
     pub fn new(header: Header) -> Self {
-        let (meant, suspended, seen, harmed) = Default::default();
-        Self { header, meant, suspended, seen, harmed }
+        let (meant, suspended, strays, seen, harmed) = Default::default();
+        Self { header, meant, suspended, strays, seen, harmed }
     }
 
     /// Whether it has anything to say.
@@ -138,12 +140,17 @@ impl Trail {
         }
         self.meant.retain(|_, it| !(it.is_provisional && after.is_delivered));
         if let Some(before) = &before {
+            if self.meant.is_empty() && self.suspended.is_empty() {
+                let all = before.entry_losses().filter(|_| before.is_delivered);
+                self.strays = before.digests(all.map(|it| it.1));
+            }
             for faults in after.faults.chunk_by(|a, b| a.witness.topic() == b.witness.topic()) {
                 self.advance_topic(faults, [before, &after], step, expectations);
             }
         }
         self.meant.retain(|cause, _| has(&after.faults, cause));
         self.resume(before.as_deref(), &after, step);
+        before.inspect(|it| self.follow_strays([it, &after], expectations));
         self.seen = Some(after);
     }
 
@@ -214,8 +221,6 @@ impl Trail {
             }
             return;
         }
-        let unmeant = before.listed.iter().filter(|it| it.witness.topic() == topic);
-        let unmeant = Vec::from_iter(unmeant.filter(|it| !self.meant.contains_key(&it.cause)));
         let unexpected = || after.digests(after.new_findings(before, topic));
         for (overlap, _) in self.suspended.iter_mut().filter(|it| it.0.topic() == topic) {
             overlap.unexpected.extend(unexpected());
@@ -240,36 +245,37 @@ impl Trail {
                 self.meant.extend(heirs.map(|it| meant.passed_to(it, step)));
             }
         }
-        for Fault { cause, .. } in
-            faults.iter().filter(|it| kind == Kind::BlackHole && has(&before.faults, &it.cause))
-        {
-            let strays = self.strays_into(cause, [before, after], &unmeant);
-            if let Some(meant) = (!strays.is_empty()).then(|| self.meant.remove(cause)).flatten() {
-                self.suspended.push((overlap(Some(cause.clone()), strays), meant));
-            }
-        }
     }
 
-    /// The findings of the entries that an unexpected step has brought to a meant black hole: from a
-    /// sound path, or from one of the `unmeant` causes.
-    fn strays_into(
-        &self,
-        cause: &str,
-        [before, after]: [&Sight; 2],
-        unmeant: &[&Fault],
-    ) -> BTreeSet<u64> {
-        let is_wanted = before.is_delivered || after.is_delivered;
-        let is_astray = |it: &&Finding| {
-            let Site::Entry(switch, _) = it.site else { return false };
-            let is_new = is_wanted && before.findings.binary_search(it).is_err();
-            let has_moved = || {
-                !before.sends(switch, cause)
-                    && unmeant.iter().any(|it| before.sends(switch, &it.cause))
-            };
-            after.sends(switch, cause) && (is_new || has_moved())
-        };
-        let all = after.findings_of((Kind::BlackHole, None));
-        after.digests(all.take_while(|_| self.meant.contains_key(cause)).filter(is_astray))
+    /// Keeps track of the entries' losses that nobody expected. One that has only meant causes left
+    /// suspends those, or it would fall silent.
+    fn follow_strays(&mut self, [before, after]: [&Sight; 2], expectations: &[Expectation]) {
+        let losses = || after.faults.iter().filter(|it| it.witness.kind == Kind::BlackHole);
+        let Some(Fault { witness, .. }) = losses().next() else { return self.strays.clear() };
+        let is_expected = expectations.iter().any(|it| it.around(&self.header, witness).is_some());
+        if is_expected || !before.network.has_vrf(self.header.vrf) {
+            return self.strays.clear();
+        }
+        let counts = before.is_delivered || after.is_delivered;
+        let (known, mut joined) =
+            (std::mem::take(&mut self.strays), BTreeMap::<_, BTreeSet<_>>::new());
+        for (switch, finding) in after.entry_losses() {
+            let is_new = counts && before.findings.binary_search(finding).is_err();
+            let own = (is_new || !known.is_empty()).then(|| digest(finding, &after.network));
+            let Some(own) = own.filter(|it| is_new || known.contains(it)) else { continue };
+            self.strays.insert(own);
+            let causes = losses().map(|it| &it.cause).filter(|it| after.sends(switch, it));
+            if after.is_delivered && causes.clone().all(|it| self.meant.contains_key(it)) {
+                causes.for_each(|it| _ = joined.entry(it).or_default().insert(own));
+            }
+        }
+        for (cause, unexpected) in joined {
+            let (cause, meant) = self.meant.remove_entry(cause).expect("it was just found");
+            self.suspended.push((
+                Overlap { kind: Kind::BlackHole, intent: None, cause: Some(cause), unexpected },
+                meant,
+            ));
+        }
     }
 }
 
@@ -278,6 +284,13 @@ pub(super) fn has(faults: &[Fault], cause: &str) -> bool {
 }
 
 impl Sight {
+    fn entry_losses(&self) -> impl Iterator<Item = (SwitchId, &Finding)> {
+        self.findings_of((Kind::BlackHole, None)).filter_map(|it| match it.site {
+            Site::Entry(switch, _) => Some((switch, it)),
+            _ => None,
+        })
+    }
+
     /// Whether a switch that loses the header has a path to one of its black holes.
     fn sends(&self, switch: SwitchId, cause: &str) -> bool {
         match &self.senders {

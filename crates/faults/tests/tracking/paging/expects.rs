@@ -11,7 +11,8 @@ use super::world::{port, route, unroute};
 fn each_port_that_a_mistake_denies_pages_beside_an_expected_break() {
     for [first, second] in [["80", "443"], ["443", "80"]] {
         Fabric::new().play(|play| {
-            let intent = json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[0]}});
+            let intent =
+                json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[0]}});
             play.scene.world.declare(&intent);
             play.mean("leaf2", [route(RACKS[0], "deny".into())], expect(Kind::Intent, RACKS[0]));
             let deny = |it: u16| {

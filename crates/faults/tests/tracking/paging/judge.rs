@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Edit, End, Expect, Header, Key, Kind, Prefix, Row, Step, VrfId};
+use hopcheck_model::{Edit, End, Expect, Header, Key, Kind, Prefix, Row, Step, SwitchId, VrfId};
 use hopcheck_oracle::{Finding, Oracle};
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -40,6 +40,7 @@ struct Story {
     /// Whether each standing finding is unexpected. A later `expect` may or may not cover it.
     findings: BTreeMap<Finding, Due>,
     is_delivered: bool,
+    lacks_a_route: bool,
     owed: Due,
 }
 
@@ -63,12 +64,20 @@ impl Story {
         let had_a_loss = losses.clone().any(|it| old.get(it) > Some(&Due::No));
         self.owed = match (was_delivered, is_expected(Kind::BlackHole)) {
             _ if self.is_delivered => Due::No,
-            (true, false) if losses.any(|it| !old.contains_key(it)) => Due::Yes,
+            (true, false) if losses.any(|it| it.row != Row::CutsOff && !old.contains_key(it)) => {
+                Due::Yes
+            }
             (true, false) => Due::Either,
             (true, true) if had_a_loss => Due::Either,
             (_, true) => self.owed.min(Due::Either),
             (false, false) => self.owed,
         };
+        // A missing route is meant only while it counts, so a prefix that comes back may begin afresh.
+        if self.lacks_a_route && !was_delivered && self.is_delivered {
+            let losses = self.findings.iter_mut().filter(|it| it.0.kind == Kind::BlackHole);
+            losses.for_each(|(_, due)| *due = Due::Either.max(*due));
+        }
+        self.lacks_a_route = ends(header, oracle).iter().any(|it| it.1 == End::NoRoute);
     }
 
     fn due(&self, kind: Kind) -> Due {
@@ -81,11 +90,14 @@ impl Story {
     }
 }
 
+fn ends(header: &Header, oracle: &Oracle) -> Vec<(SwitchId, End)> {
+    oracle.ends_from(header, &Vec::from_iter(oracle.network().switches().map(|it| it.0)))
+}
+
 /// A declared bridge delivers nothing that is another's.
 fn is_delivered(header: &Header, oracle: &Oracle) -> bool {
-    let all = Vec::from_iter(oracle.network().switches().map(|it| it.0));
     let is_bridged = |switch| oracle.route_of(switch, header) == AGGREGATE.parse().ok();
-    oracle.ends_from(header, &all).iter().any(|it| it.1 == End::Delivered && !is_bridged(it.0))
+    ends(header, oracle).iter().any(|it| it.1 == End::Delivered && !is_bridged(it.0))
 }
 
 struct Trial {
@@ -114,7 +126,8 @@ impl Trial {
             rng: StdRng::seed_from_u64(seed),
         };
         if seed.is_multiple_of(3) {
-            let intent = json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[1]}});
+            let intent =
+                json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[1]}});
             own.scene.world.declare(&intent);
         }
         own.follow(&[]);
@@ -237,13 +250,16 @@ impl Trial {
                 counts[1] +=
                     usize::from(due == Due::No && story.findings.keys().any(|it| it.kind == kind));
             }
-            for (alert, dst) in
-                alerts.flat_map(|it| named(it).into_iter().map(move |dst| (it, dst)))
-            {
-                let own = self.stories.iter().filter(|it| dst.holds(it.0.family, it.0.dst));
-                let least = if is_grave(alert) { Due::Either } else { Due::Mild };
-                if own.map(|it| self.due(it.0, kind)).max() < Some(least) {
-                    return Err(format!("{dst} is named needlessly by {alert}"));
+            for alert in alerts {
+                let due_of = |dst: Prefix| {
+                    let own = self.stories.keys().filter(|it| dst.holds(it.family, it.dst));
+                    own.map(|it| self.due(it, kind)).max().unwrap_or_default()
+                };
+                let all = BTreeMap::from_iter(named(alert).into_iter().map(|it| (due_of(it), it)));
+                if all.contains_key(&Due::No)
+                    || is_grave(alert) && all.keys().all(|it| *it < Due::Either)
+                {
+                    return Err(format!("a needless page, of {all:?}: {alert}"));
                 }
             }
         }

@@ -14,7 +14,8 @@ fn subnets(count: usize) -> Vec<String> {
 fn a_total_outage_pages_beside_a_small_one_with_its_root_cause() {
     for (action, switch) in [("deny", "leaf1"), ("discard", "leaf2")] {
         Fabric::new().play(|play| {
-            let intent = json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[0]}});
+            let intent =
+                json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[0]}});
             (action == "deny").then(|| play.scene.world.declare(&intent));
             play.change("leaf2", [filter("small", json!({"dport": 19}), action.into())]);
             let old = play.pages_for(RACKS[0]);

@@ -31,6 +31,8 @@ struct Facts {
     /// Those of them that took over while nothing delivered it.
     provisional: BTreeSet<Cause>,
     shared: Vec<Shared>,
+    /// The entries' losses that nobody expected.
+    strays: BTreeSet<Finding>,
 }
 
 /// An expected fault that has a root cause in common with mistakes.
@@ -73,9 +75,14 @@ impl Model {
         step.ops().for_each(|(switch, op)| self.now.tables[switch.index()].apply(op));
         for (header, facts) in &mut self.facts {
             facts.follow_debt(header, (position, step), [&before, &self.now]);
+            if facts.meant.is_empty() && facts.shared.is_empty() {
+                facts.strays = before.entry_losses(header);
+                facts.strays.retain(|_| before.is_delivered(header));
+            }
             for kind in [Kind::Loop, Kind::BlackHole] {
                 facts.follow_causes(header, (kind, step), [&before, &self.now]);
             }
+            facts.follow_strays(header, step, [&before, &self.now]);
         }
     }
 
@@ -226,6 +233,32 @@ impl Facts {
         }
     }
 
+    fn follow_strays(&mut self, header: &Header, step: &Step, [old, new]: [&Cut; 2]) {
+        self.strays = &self.strays & &new.entry_losses(header);
+        if expecting(step, Kind::BlackHole, header).next().is_some() {
+            self.strays.clear();
+        } else if old.is_delivered(header) || new.is_delivered(header) {
+            self.strays.extend(&new.entry_losses(header) - &old.entry_losses(header));
+        }
+        let meant = self.meant.clone();
+        for cause in meant.iter().filter(|_| new.is_delivered(header)) {
+            let mut mistakes = self.strays.clone();
+            mistakes.retain(|it| {
+                let Site::Entry(entry, _) = it.site else { return false };
+                let own = new.losses(header, &[entry], true);
+                own.contains(cause) && own.is_subset(&meant)
+            });
+            if !mistakes.is_empty() {
+                self.provisional.remove(cause);
+                self.shared.push(Shared {
+                    kind: Kind::BlackHole,
+                    cause: self.meant.take(cause),
+                    mistakes,
+                });
+            }
+        }
+    }
+
     fn follow_causes(&mut self, header: &Header, (kind, step): (Kind, &Step), cuts: [&Cut; 2]) {
         let of_kind = |cut: &Cut, is_due| {
             BTreeSet::from_iter(cut.causes(header, is_due).into_iter().filter(|it| it.0 == kind))
@@ -244,7 +277,6 @@ impl Facts {
         if cuts[1].is_delivered(header) {
             self.meant = &self.meant - &std::mem::take(&mut self.provisional);
         }
-        let unmeant = &was_listed - &self.meant;
         for it in self.shared.iter_mut().filter(|it| it.kind == kind) {
             it.mistakes.retain(|it| has.contains(it));
             it.mistakes.extend(added.iter().filter(|_| !is_expected).cloned());
@@ -271,23 +303,6 @@ impl Facts {
             self.meant.extend(&begun & &is_listed);
             if kind == Kind::BlackHole && !cuts[1].is_delivered(header) {
                 self.provisional.extend(&begun & &is_listed);
-            }
-        }
-        for cause in (&(&old & &new) & &self.meant)
-            .into_iter()
-            .filter(|_| kind == Kind::BlackHole && !is_expected)
-        {
-            let is_astray = |it: &&Finding| {
-                let Site::Entry(entry, _) = it.site else { return false };
-                let [came, comes] = cuts.map(|cut| cut.losses(header, &[entry], true));
-                let is_new = added.contains(it) && cuts.iter().any(|it| it.is_delivered(header));
-                it.kind == kind
-                    && comes.contains(&cause)
-                    && (is_new || !came.contains(&cause) && !came.is_disjoint(&unmeant))
-            };
-            let mistakes = BTreeSet::from_iter(has.iter().filter(is_astray).cloned());
-            if !mistakes.is_empty() {
-                self.shared.push(Shared { kind, cause: self.meant.take(&cause), mistakes });
             }
         }
         for it in self.shared.extract_if(.., |it| it.mistakes.is_empty()) {
@@ -327,6 +342,11 @@ impl Cut {
     fn leads_on(&self, switch: SwitchId, header: &Header, length: u8) -> bool {
         self.route(switch, header).is_some_and(|it| it.0.length() >= length)
             && !self.ways(switch, header).is_empty()
+    }
+
+    fn entry_losses(&self, header: &Header) -> BTreeSet<Finding> {
+        let all = self.oracle.all_findings_of(header).into_iter();
+        all.filter(|it| it.kind == Kind::BlackHole && matches!(it.site, Site::Entry(..))).collect()
     }
 
     fn is_delivered(&self, header: &Header) -> bool {
