@@ -17,6 +17,7 @@ mod propose;
 mod queries;
 pub mod replay;
 mod session;
+mod span;
 mod tables;
 mod target;
 
@@ -31,6 +32,7 @@ pub use load::{BadLine, Loaded};
 pub use propose::Proposal;
 pub use queries::Watched;
 pub use session::{Event, Mark, Session, SessionOptions};
+pub use span::Span;
 pub use target::Target;
 
 use gateways::Gateways;

@@ -32,6 +32,7 @@ pub struct Switches {
     on_change: OnChange,
     are_writes_stalled: watch::Sender<bool>,
     are_reads_stalled: watch::Sender<bool>,
+    are_answers_stalled: Mutex<BTreeMap<u64, watch::Sender<bool>>>,
     telemetry: Mutex<Telemetry>,
 }
 
@@ -126,6 +127,7 @@ impl Switches {
             on_change,
             are_writes_stalled,
             are_reads_stalled,
+            are_answers_stalled: Mutex::default(),
             telemetry,
         })
     }
@@ -144,6 +146,11 @@ impl Switches {
 
     pub fn stall_reads(&self) -> Stall {
         Stall::begin(&self.are_reads_stalled)
+    }
+
+    /// The device does what it is asked, and doesn't say so.
+    pub fn stall_answers(&self, device_id: u64) -> Stall {
+        Stall::begin(self.are_answers_stalled.lock().entry(device_id).or_default())
     }
 
     pub fn publish(&self, notification: Notification) {
@@ -222,6 +229,8 @@ impl Switches {
                 }
             });
         }
+        let is_stalled = self.are_answers_stalled.lock().entry(id).or_default().clone();
+        Stall::outlast(&is_stalled).await;
         if self.rng.lock().random_bool(flaws.lost_answers) {
             return Err(Status::unavailable("the connection was lost"));
         }

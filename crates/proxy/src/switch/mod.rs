@@ -51,7 +51,6 @@ pub struct Switch {
     pub connection: Connection,
     pub elections: Elections,
     pub record: Arc<Record>,
-    mode: Mode,
     ports: Aliases,
     shared: Arc<Shared>,
     known: Mutex<Known>,
@@ -121,7 +120,6 @@ impl Switch {
             first_noted: Staging::noted(&shared.config, &own.name),
             recalled: OnceLock::new(),
             record,
-            mode: own.mode.unwrap_or(shared.config.mode),
             ports: own.ports.clone(),
             shared,
             known: Mutex::default(),
@@ -137,7 +135,7 @@ impl Switch {
         let mut turn = self.turn().await;
         if caller.method == Method::Write {
             let request: WriteRequest = decode(&caller.message)?;
-            if self.mode == Mode::Observe {
+            if self.record.mode == Mode::Observe {
                 return turn.observe_write(&caller, &request).await;
             }
             self.elections.check(
@@ -147,7 +145,7 @@ impl Switch {
             turn.enforce_write(&caller, &request).await
         } else {
             let request: SetPipelineRequest = decode(&caller.message)?;
-            if self.mode == Mode::Observe {
+            if self.record.mode == Mode::Observe {
                 return turn.observe_pipeline(&caller, request.action()).await;
             }
             self.elections.check(

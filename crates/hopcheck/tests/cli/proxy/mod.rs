@@ -2,6 +2,7 @@
 
 mod batches;
 mod blind;
+mod dates;
 mod entries;
 mod hangs;
 mod lab;

@@ -237,3 +237,23 @@ fn an_older_notification_does_not_overwrite_the_first_reading() {
     let flags = ["--from", "tor1", "--dst", "10.1.2.9"];
     assert!(fabric.cluster.run("trace", &flags, "").stdout.contains("spine2"));
 }
+
+#[test]
+fn anothers_report_is_taken_back_while_an_earlier_gated_change_still_has_time() {
+    let fabric = Fabric::new();
+    let gated = json!({"switch": "tor1", "ops": [harness::route("10.1.1.0/25", &["h"])]});
+    eventually("the gate passes it", || {
+        let run = fabric.cluster.run("submit", &["--if-safe", "-"], &gated.to_string());
+        (run.code == 0).then_some(())
+    });
+    let has = |switch, dst| fabric.cluster.run("show", &[switch], "").exits(0).stdout.contains(dst);
+    // A sender that keeps reporting gets no more time for that.
+    eventually("the report is taken back", || {
+        let seq = fabric.cluster.run("cut", &[], "").json()[0]["seqs"]["spine2"].as_u64()?;
+        let changes = super::changes_after(&fabric.cluster, "spine2", 2);
+        let ops = [harness::route("10.1.1.128/25", &["t1"])];
+        fabric.cluster.submit(&json!({"switch": "spine2", "seq": seq + 1, "ops": ops}).to_string());
+        changes.into_iter().find(|it| it["resync"] == true)
+    });
+    assert!(has("tor1", "10.1.1.0/25"));
+}
