@@ -74,6 +74,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         for (switch, tables) in &mut state {
             tables.local = last[switch].local.clone();
             // Only links: any other subnet that a later dump shows as unannounced may be an outage.
+            tables.local.retain(|_, it| !it.is_link);
             let own = devices[network.switch_name(*switch)].local_prefixes(&network, *switch);
             let of_links = own.iter().filter(|op| matches!(op, Op::SetLocal(it) if it.is_link));
             of_links.for_each(|op| tables.apply(op));
@@ -84,7 +85,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
             if !ops.is_empty() {
                 let seq: &mut Seq = seqs.entry(*switch).or_default();
                 *seq = seq.next();
-                let expect = tables.link_expectations(&ops);
+                let expect = last[switch].link_expectations(&ops);
                 changes.push(Change { expect, ..Change::new(*switch, *seq, ops) });
             }
         }

@@ -157,6 +157,14 @@ pub(super) fn of_ports(device: &Device, around: &Surroundings, tables: &mut Tabl
     }
 }
 
+/// Linux flushes the routes of a port that is shut, and may pass over those of one with no carrier.
+pub(super) fn of_flushes(device: &Device, around: &Surroundings, tables: &mut Tables) {
+    for (port, own) in device.ports().filter(|it| device.is_linux && around.has_port(it.0)) {
+        let premise = Premise::of_flush(port, !tables.down.contains(port), &own.ignores_linkdown);
+        tables.apply(&Op::SetPremise(premise.into()));
+    }
+}
+
 /// A port that is down gets a premise too if the far end of its link has one in any folder. That
 /// tells it from a port that was shut by hand, whose far end no dump has followed.
 pub(crate) fn watch_far_ends(dumps: &mut [BTreeMap<Name, Device>], links: &BTreeSet<[LinkEnd; 2]>) {
