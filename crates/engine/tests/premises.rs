@@ -228,6 +228,7 @@ fn any_op_beside_a_flush(below: Below) -> Op {
         }
         (Op::DeletePremise { .. }, _) => Op::SetPort { port: "a".into(), up: false },
         (Op::SetRoute { vrf, dst, .. }, 0) => Op::SetRoute { vrf, dst, action: Action::Discard },
+        (Op::SetRoute { dst, .. }, 1..3) => via(&dst.to_string(), "a"),
         (op, _) => op,
     }
 }

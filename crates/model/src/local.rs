@@ -42,7 +42,7 @@ impl Local {
     /// Whether it is left over from a link whose subnet now serves hosts: its switch sends it out of
     /// a live edge port by this route.
     pub fn is_outdated_by(&self, edge_route: Prefix) -> bool {
-        self.is_link && self.dst == edge_route
+        self.is_link && self.dst == edge_route && !self.id.starts_with(CONTAINER_ID_BEGINS)
     }
 
     /// Whether a route is so wide that it may hold addresses which aren't its switch's own.

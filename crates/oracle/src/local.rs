@@ -129,7 +129,11 @@ fn declared_by(graph: &Graph, sets: &mut Sets, switch: SwitchId, declared: &[Loc
             !table.down.contains(port)
                 && graph.cut.network.switch(switch).ports.get(port) == Some(&Port::Edge)
         };
-        if local.is_link && own != Bdd::FALSE && ports.is_some_and(|it| it.iter().any(is_edge)) {
+        if local.is_link
+            && !local.id.starts_with(CONTAINER_ID_BEGINS)
+            && own != Bdd::FALSE
+            && ports.is_some_and(|it| it.iter().any(is_edge))
+        {
             let routes =
                 table.routes.overlapping(sets.block.range).map(|it| (it.0, it.0 == local.dst));
             for (headers, _) in

@@ -304,7 +304,8 @@ impl Observer {
                 "one of several routes with the same metric changed",
             ),
             Some((_, after))
-                if after.premises.by_id().values().any(|it| hopcheck_feeds::is_of_a_backup(it)) =>
+                if after.premises.by_id().values().any(|it| hopcheck_feeds::is_of_a_backup(it))
+                    || after.routes.keys().any(|it| self.has_lacked(it.0)) =>
             {
                 self.tell_everything(at)?
             }
@@ -318,6 +319,10 @@ impl Observer {
             _ => {}
         }
         Ok(())
+    }
+
+    fn has_lacked(&self, vrf: hopcheck_model::VrfId) -> bool {
+        self.listener.as_ref().is_some_and(|it| it.0.absent_vrfs.contains(vrf))
     }
 
     fn knows_routes(&self) -> bool {
@@ -349,6 +354,7 @@ impl Observer {
         let (interfaces, around) = neighbours.declare(&device);
         let (mut tables, mut local) = self.router.tables(device, around);
         local.extend(containers);
+        neighbours.close_absent_vrfs(&mut tables);
         hopcheck_feeds::claim_filters(&mut tables);
         // A link that is shut loses its IPv6 addresses, and they must stay a link's.
         (tables.local, tables.interfaces) = (self.tables.local.clone(), interfaces);

@@ -139,10 +139,10 @@ fn must_be_listed(object: &Value) -> anyhow::Result<()> {
 
 pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Result<()> {
     let (bases, chains) = Ruleset::read(device, objects, PacketSort::Routed)?;
-    let mut policy = Policy { chains, orders: vec![in_order(&bases, false)] };
+    let mut policy = Policy { chains, orders: vec![in_order(&bases, PacketSort::Routed, false)] };
     // Chains of one priority run in the reverse of the order that they were added in, which isn't listed.
     if order_matters(&bases, &policy.chains) {
-        policy.orders.push(in_order(&bases, true));
+        policy.orders.push(in_order(&bases, PacketSort::Routed, true));
     }
     let doubts = output::doubts(device, &policy, objects)?;
     policy.orders.iter_mut().for_each(|it| it.originating.extend_from_slice(&doubts));
@@ -161,7 +161,7 @@ struct BaseChain {
     rule: ChainRule,
 }
 
-fn in_order(bases: &[BaseChain], reverses_ties: bool) -> Hooks {
+fn in_order(bases: &[BaseChain], reading: PacketSort, reverses_ties: bool) -> Hooks {
     let status =
         RuleStep::Assign { variable: CT_STATUS, mask: UNSURE, value: policy::Value::Unknown };
     let track = ChainRule::new(
@@ -170,7 +170,7 @@ fn in_order(bases: &[BaseChain], reverses_ties: bool) -> Hooks {
         [RuleStep::assign(CT_STATE, NEW), status],
     );
     let conntrack = BaseChain {
-        hook: Hook::Prerouting,
+        hook: if matches!(reading, PacketSort::Own) { Hook::Output } else { Hook::Prerouting },
         priority: (CONNTRACK_PRIORITY, i64::MIN),
         family: None,
         rule: track.clone(),

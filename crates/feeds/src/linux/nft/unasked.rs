@@ -33,7 +33,7 @@ pub(super) struct Chains {
 impl Chains {
     pub fn read(device: &Device, objects: &[Value], reading: PacketSort) -> anyhow::Result<Chains> {
         let (bases, called) = Ruleset::read(device, objects, reading)?;
-        let hooks = in_order(&bases, false);
+        let hooks = in_order(&bases, reading, false);
         let writes = bases.iter().any(|it| it.writes(&called));
         Ok(Chains {
             rules: [hooks.arriving, hooks.forwarding, hooks.leaving].concat(),
