@@ -1,10 +1,8 @@
 //! Wrong answers and needless doubts that have no fix yet. Each test asks for the right one, and is expected to fail.
 
-use hopcheck_feeds::Format;
 use hopcheck_model::{Action, VrfId};
 
 use crate::kernel::router;
-use crate::{Model, folder};
 
 #[test]
 #[should_panic(expected = "its stand-in delivers")]
