@@ -86,5 +86,5 @@ fn it_is_one_if_a_switch_has_routed_to_it_or_its_name_may_be_a_lans() {
     assert_ne!(faults(&[[IDLE, routing]]), 0);
     assert_ne!(faults(&[[BUSY, routing], [BUSY, PLAIN]]), 0);
     let lan = IDLE.map(|it| it.replace("docker0", "br0"));
-    assert_ne!(faults(&[[lan.each_ref().map(String::as_str), BUSY]]), 0);
+    assert_ne!(faults(&[[lan.each_ref().map(String::as_str); 2]]), 0);
 }
