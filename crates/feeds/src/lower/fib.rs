@@ -289,6 +289,10 @@ impl<'a> Fibs<'a> {
                 fib.primaries.insert(route.dst);
             }
         }
+        // Other readers add routes of their own, which hide none of the device's.
+        fib.primaries.retain(|_| self.device.is_linux);
+        let floating = self.device.floating.iter().filter(|it| it.0 == *table).map(|it| it.1);
+        fib.primaries.extend(floating.filter(|it| fib.routes.contains_key(it)));
         // With a source-specific route beside it, some kernels pass over a plain IPv6 route.
         for (dst, ..) in fib.selective.iter().filter(|it| family == Family::V6 && it.0.length() > 0)
         {

@@ -1,7 +1,8 @@
 //! Wrong answers and needless doubts that have no fix yet. Each test asks for the right one, and is expected to fail.
 
-use hopcheck_model::{Action, VrfId};
+use hopcheck_model::{Action, Edit, LocalPrefixes, Op, VrfId};
 
+use crate::gateways::edited;
 use crate::kernel::router;
 
 #[test]
@@ -21,4 +22,18 @@ fn known_issue_a_ping_passes_a_chain_that_accepts_only_some_icmp() {
 -A FORWARD -p icmp -m icmp --icmp-type 8 -j ACCEPT\nCOMMIT";
     router("", &[("r/iptables.txt", rules)])
         .expect(&[("r:lan 192.0.2.1 proto=1", "delivered r:wan")]);
+}
+
+#[test]
+#[should_panic(expected = "it is still a link's")]
+fn known_issue_a_subnet_is_a_links_only_until_that_is_removed_with_no_interfaces_too() {
+    let import = edited(&[], &[]).import;
+    let ends = ["a", "b"].map(|it| (import.network.switch_id(it).unwrap(), "up".into()));
+    let mut local = LocalPrefixes::new(import.network.into());
+    for (&switch, tables) in &import.base {
+        tables.local.values().for_each(|it| local.apply(switch, &Op::SetLocal(it.clone())));
+    }
+    local.edit(&Edit::RemoveLink(ends));
+    let mut all = local.overlapping(VrfId(0), "10.2.0.0/30".parse().unwrap());
+    assert!(!all.any(|it| it.is_link), "it is still a link's");
 }

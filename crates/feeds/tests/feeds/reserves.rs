@@ -50,7 +50,7 @@ fn deleting_a_route_is_in_doubt_if_it_hides_a_different_one() {
     }
 }
 
-fn delete(dst: &str) -> [Op; 1] {
+pub fn delete(dst: &str) -> [Op; 1] {
     [Op::DeleteRoute { vrf: VrfId(0), dst: dst.parse().unwrap() }]
 }
 

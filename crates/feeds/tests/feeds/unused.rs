@@ -85,6 +85,6 @@ fn it_is_one_if_a_switch_has_routed_to_it_or_its_name_may_be_a_lans() {
     let routing = ["", "172.17.0.0/16 via 10.9.0.1 dev up", "", ""];
     assert_ne!(faults(&[[IDLE, routing]]), 0);
     assert_ne!(faults(&[[BUSY, routing], [BUSY, PLAIN]]), 0);
-    let lan = IDLE.map(|it| it.replace("docker0", "br0"));
-    assert_ne!(faults(&[[lan.each_ref().map(String::as_str); 2]]), 0);
+    let lans = [IDLE, BUSY].map(|it| it.map(|it| it.replace("docker0", "br0")));
+    assert_ne!(faults(&[lans.each_ref().map(|it| it.each_ref().map(String::as_str))]), 0);
 }

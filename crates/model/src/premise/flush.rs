@@ -1,4 +1,4 @@
-//! The routes that Linux takes away with a port. The model keeps them, and loses their packets there.
+//! The routes that a router takes away with a port. The model keeps them, and loses their packets there.
 //!
 //! That comes to the same unless another route takes the packets, so only then is a route in doubt.
 
@@ -10,7 +10,7 @@ use crate::{Action, Family, Interface, Name, Network, Port, PortSet, Prefix, Swi
 /// Such a premise is stored as a [`Claim::Multipath`] whose port has this ending. No switch has that
 /// port, so earlier releases read the claim and never find it broken.
 const ENDING: &str = " (flush)";
-const WHY: &str = "Linux takes this port's routes away with it, and others take their packets; \
+const WHY: &str = "a shut port's routes go with it, and others take their packets; \
     delete those routes in the same change";
 
 impl Premise {
@@ -24,7 +24,7 @@ impl Premise {
             _ => None,
         };
         let claim = Claim::Multipath { port: format!("{port}{ENDING}").into(), up, within };
-        Premise { id: id_of(port), claim, why: "Linux flushes a shut port's routes".into() }
+        Premise { id: id_of(port), claim, why: "a shut port's routes go with it".into() }
     }
 }
 

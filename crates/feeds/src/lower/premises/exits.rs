@@ -36,7 +36,7 @@ pub(in crate::lower) fn of_exits(
         let by = |never| (Leads::By { each: Vec::new(), never, unrouted: true }, why);
         let mut claims = BTreeMap::new();
         claims.extend((!never.is_empty()).then(|| (Prefix::all(routes.family), by(never.clone()))));
-        let primaries = routes.fib.primaries.iter().filter(|it| device.is_linux && it.length() > 0);
+        let primaries = routes.fib.primaries.iter().filter(|it| it.length() > 0);
         for &primary in primaries.clone() {
             let last = Prefix::host(routes.family, primary.last());
             let inside = tables.routes.range((routes.vrf, primary)..=(routes.vrf, last));
@@ -58,8 +58,7 @@ pub(in crate::lower) fn of_exits(
         }
         // No shorter route takes a default route's packets, so it is enough to claim that they have one.
         let root = Prefix::all(routes.family);
-        if device.is_linux
-            && routes.fib.primaries.contains(&root)
+        if routes.fib.primaries.contains(&root)
             && tables.routes.contains_key(&(routes.vrf, root))
             && let (Leads::By { never, unrouted, .. }, why) =
                 claims.entry(root).or_insert_with(|| by(PortSet::default()))

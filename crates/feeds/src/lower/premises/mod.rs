@@ -157,10 +157,12 @@ pub(super) fn of_ports(device: &Device, around: &Surroundings, tables: &mut Tabl
     }
 }
 
-/// Linux flushes the routes of a port that is shut, and may pass over those of one with no carrier.
+/// A router drops the routes of a port that is shut. Only Linux may keep those of one with no carrier.
 pub(super) fn of_flushes(device: &Device, around: &Surroundings, tables: &mut Tables) {
-    for (port, own) in device.ports().filter(|it| device.is_linux && around.has_port(it.0)) {
-        let premise = Premise::of_flush(port, !tables.down.contains(port), &own.ignores_linkdown);
+    let both = BTreeSet::from(Family::ALL);
+    for (port, own) in device.ports().filter(|it| !device.is_openflow && around.has_port(it.0)) {
+        let without_carrier = if device.is_linux { &own.ignores_linkdown } else { &both };
+        let premise = Premise::of_flush(port, !tables.down.contains(port), without_carrier);
         tables.apply(&Op::SetPremise(premise.into()));
     }
 }
