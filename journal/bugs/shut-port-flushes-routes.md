@@ -12,6 +12,6 @@
 
 **Tests.** `crates/feeds/tests/feeds/reserves.rs`, the random `a_flushed_route_is_in_doubt_just_while_another_would_take_its_packets` in the engine's `premises.rs`, and `a_shut_under_a_default_route_is_firm_once_it_deletes_the_ports_routes` on a real kernel.
 
-**Cost.** Under a default route, a bare shut is `unknown`, even for a drained link. If such a shut is reported with no agent, its loss warns as unmodelled and doesn't page. A base has one more line for each port. That is stored as a multipath premise for the port `NAME (flush)`, which 0.7.0 reads and passes over.
+**Cost.** Under a default route, a bare shut is `unknown`, even for a drained link. If such a shut is reported with no agent, its loss warns as unmodelled and doesn't page. A base has one more premise for each port. That is stored as a multipath premise for the port `NAME (flush)`, which 0.7.0 reads and passes over.
 
 **Left,** by reading. Routes that a daemon or a next-hop object withdraws at a Linux far end, and a port that was dumped as down and then opened and shut by hand.
