@@ -87,3 +87,15 @@ impl Allowance {
         part.checked_sub(1).map(|left| *part = left).is_some()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A tunnel into itself takes this much, on a dozen switches.
+    #[test]
+    fn cuts_that_are_dear_for_a_small_network_use_up_the_work() {
+        let mut budget = Budget::new(12, 8);
+        assert!((0..100).any(|_| !budget.charge(2_000_000)));
+    }
+}

@@ -225,14 +225,18 @@ fn and_only_its_own_reports_settle_what_rests_on_that_time() {
     }
 }
 
+fn undo() -> Change {
+    let meta = Meta::parse(r#"{"undoes":0}"#).ok();
+    Change { meta, ..Change::new(SwitchId(0), Seq(1), Vec::new()) }
+}
+
 /// s0 is silent and turns away, and s1 then turns to it. An undo takes s0's `seq` 1.
 fn phantom_behind_an_undo(seq: u64) -> (Scene, Change) {
     let mut scene = Scene::new();
     let change = scene.unreported(0, seq, "host");
     scene.report(scene.dated(1, 1, "left"));
     scene.report(scene.dated(1, 2, "right"));
-    let meta = Meta::parse(r#"{"undoes":0}"#).ok();
-    scene.send(Change { meta, ..Change::new(SwitchId(0), Seq(1), Vec::new()) });
+    scene.send(undo());
     (scene, change)
 }
 
@@ -247,6 +251,18 @@ fn progress_that_overtakes_a_report_with_an_undos_seq_confirms_nothing() {
     let (mut scene, _) = phantom_behind_an_undo(1);
     scene.seqs[0] = Some(0);
     assert_eq!(scene.told(), "late");
+}
+
+#[test]
+fn nor_is_the_present_audited_while_that_report_may_be_on_its_way() {
+    let mut scene = Scene::new();
+    let change = scene.unreported(0, 1, "host");
+    scene.report(scene.dated(1, 1, "left"));
+    scene.send(undo());
+    scene.seqs[0] = Some(1);
+    scene.pass();
+    scene.send(change);
+    assert_eq!(scene.told(), "");
 }
 
 #[test]
@@ -287,4 +303,18 @@ fn a_lead_ends_if_the_clocks_are_put_right_while_there_is_no_leader() {
     assert_eq!((status.time.lead_us, status.stale.len()), (0, 0));
     let ticket = scene.report(scene.dated(1, 1, "left"));
     scene.assert_alarm(ticket);
+}
+
+#[test]
+fn a_silent_sources_report_with_a_wrong_date_may_be_from_any_time_in_its_silence() {
+    for fails_over in [false, true] {
+        let mut scene = Scene::new();
+        let mut changes = [scene.unreported(0, 1, "right"), scene.unreported(0, 2, "host")];
+        changes.iter_mut().for_each(|it| *it.time_us.as_mut().unwrap() += 30_000_000);
+        scene.report(scene.dated(1, 1, "left"));
+        scene.fail_over_if(fails_over);
+        changes.into_iter().for_each(|it| _ = scene.send(it));
+        scene.seqs[0] = Some(2);
+        assert_eq!(scene.told(), "expired unchecked");
+    }
 }
