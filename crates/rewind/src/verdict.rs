@@ -10,9 +10,9 @@ use hopcheck_order::review::{Found, Review};
 use crate::budget::Budget;
 use crate::doubts::{Doubts, earlier_times, is_by_stale_switch};
 use crate::history::Past;
-use crate::reach;
 use crate::replay::{Order, Replay};
 use crate::window::Window;
+use crate::{lagging, reach};
 
 /// Does the upcoming step, and says what it causes within the scope, unless that is nothing or no
 /// news. `known` is its judgement there, and `verdict` that on its own cut, if they are at hand.
@@ -105,6 +105,29 @@ pub(crate) fn judge(
     settle_expected(&mut judgement, (&own.step, first), (order, reason), engine.network());
     found.push(Found { is_crowded, ..Found::new(own.position, judgement) });
     found
+}
+
+/// Does the upcoming step, which is [blurred](crate::lagging), and gives the witnesses that stood all the same.
+pub(crate) fn judge_blurred(replay: &mut Replay, scope: &Scope) -> Option<Found> {
+    let (index, review) = (replay.next, replay.review);
+    replay.next += 1;
+    let (engine, steps) = replay.engine();
+    let (own, network) = (&steps[index], engine.network().clone());
+    let scope = &reach::within(&own.reach, scope, &network);
+    // An alarm that is only expected could hide the doubt about the others.
+    let is_news =
+        |it: &Violation| !is_told(own, it, review, &network) && !expects(&own.step, it, &network);
+    let mut open = judge_news(engine, own, scope, review).violations;
+    open.retain(is_news);
+    if open.is_empty() || is_by_stale_switch(own, own.stamp.at_us, review) {
+        return None;
+    }
+    let doubts = lagging::doubts_about(own, steps, review)?;
+    engine.apply(&own.undo);
+    let mut violations = engine.weigh(&own.step, scope, &doubts, &open, Effort::Least);
+    violations.retain(is_news);
+    let judgement = Judgement { violations, unexpected: true, ..Judgement::default() };
+    (!judgement.violations.is_empty()).then(|| Found::new(own.position, judgement))
 }
 
 /// An unexpected alarm needs a firm witness that the step doesn't expect. If some of its `first` witnesses

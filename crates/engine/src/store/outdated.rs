@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Action, DoubtedExits, Filter, Interface, Longest, Name, Op, Port, PortSet, Prefix, Premise,
-    Premises, Scope, SwitchId, Unmodelled,
+    Action, DoubtedExits, Filter, Interface, Longest, Match, Name, Op, Port, PortSet, Prefix,
+    Premise, Premises, Scope, SwitchId, Unmodelled,
 };
 use hopcheck_tables::{Shared, Tables};
 use imbl::OrdMap;
@@ -54,6 +54,8 @@ pub(crate) struct Outdated {
     rerouted: Vec<(SwitchId, Dest)>,
     /// The rules that the last step brought.
     came: Vec<(SwitchId, Arc<Unmodelled>)>,
+    /// See [`Engine::far_doubts_moved`](crate::Engine::far_doubts_moved).
+    pub far_moves: Vec<(SwitchId, Match, bool)>,
 }
 
 impl Outdated {
@@ -218,6 +220,7 @@ impl Plane {
     /// Call it after the last write of a step, so that a premise and its routes can change together.
     pub(super) fn review_premises(&mut self) {
         self.outdated.came.clear();
+        self.outdated.far_moves.clear();
         let mut whole = std::mem::take(&mut self.outdated.renewed);
         let rerouted = std::mem::take(&mut self.outdated.rerouted);
         let mut places = std::mem::take(&mut self.outdated.refiltered);
@@ -384,6 +387,14 @@ impl Plane {
         let old = Vec::from_iter((0..count).filter_map(|it| self.unmodelled.get(switch, &id(it))));
         let came = new.iter().filter(|it| !old.contains(it));
         self.outdated.came.extend(came.map(|it| (switch, it.clone())));
+        if let Part::Route(Dest { prefix, .. }) = *part {
+            let came =
+                new.iter().filter(|it| !old.contains(it)).map(|it| (switch, it.matching, true));
+            let went =
+                old.iter().filter(|it| !new.contains(it)).map(|it| (switch, it.matching, false));
+            let is_far = |it: &Match| it.dst.is_none_or(|it| !prefix.covers(it.enclosing()));
+            self.outdated.far_moves.extend(went.chain(came).filter(|it| is_far(&it.1)));
+        }
         if !new.is_empty() {
             self.outdated.counts.insert(place.clone(), new.len());
         }

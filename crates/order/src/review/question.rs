@@ -55,7 +55,7 @@ pub struct Gap {
 
 impl Gap {
     /// Whether it casts doubt on the findings of a step from between these times.
-    pub(crate) fn bears_on(&self, at_us: u64, latest_us: u64, near_us: u64) -> bool {
+    pub fn bears_on(&self, at_us: u64, latest_us: u64, near_us: u64) -> bool {
         self.known_us < latest_us + settings::settled_us(near_us) && self.until_us > at_us
     }
 }

@@ -10,6 +10,8 @@ use crate::review::Gap;
 use crate::{Coverage, GapPage, Reached};
 
 const STORE_EVERY_US: u64 = 250_000;
+/// How far progress may be ahead of a report that it counts.
+const OVERTAKING_US: u64 = 2_000_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Seen {
@@ -19,6 +21,8 @@ pub(super) struct Seen {
     refused_at_us: BTreeMap<SwitchId, u64>,
     /// Earlier leaders did so before this time.
     took_over_us: u64,
+    /// Until each steady time, a report from after the other time may yet come under an undo's `seq`.
+    foreseen: BTreeMap<SwitchId, (u64, u64)>,
     /// On the steady clock.
     next_store_us: u64,
     /// What was last stored, and the log's position at each of the last two times.
@@ -97,6 +101,11 @@ impl<T> Sequencer<T> {
         }
     }
 
+    /// Progress may have counted a report from after this time that is going to be refused.
+    pub(super) fn foresee_refusal(&mut self, switch: SwitchId, known_us: u64) {
+        self.seen.foreseen.insert(switch, (self.steady_us() + OVERTAKING_US, known_us));
+    }
+
     /// The caller is finding out whether a report with a used `seq` is a copy, or is to be refused.
     pub fn begin_repeat(&mut self, change: &Change) {
         let (count, times_us) = self.seen.repeats.entry(change.switch).or_default();
@@ -136,10 +145,11 @@ impl<T> Sequencer<T> {
         self.seen.repeats.get(&switch)?.1.map(|it| just_before(it[0]))
     }
 
-    /// The same for one that has been, too.
+    /// The same for one that has been, or is foreseen, too.
     pub(super) fn lacked_us(&self, switch: SwitchId) -> Option<u64> {
         let refused_us = self.coverage.refused_us().get(&switch).copied();
-        refused_us.into_iter().chain(self.undecided_us(switch)).min()
+        let foreseen = self.seen.foreseen.get(&switch).filter(|it| self.steady_us() < it.0);
+        [refused_us, foreseen.map(|it| it.1), self.undecided_us(switch)].into_iter().flatten().min()
     }
 
     /// The time up to which the log has all that a source saw, but for its gaps.
@@ -164,6 +174,7 @@ impl<T> Sequencer<T> {
         until_us: fn(&Self, SwitchId) -> Option<u64>,
     ) -> Vec<(SwitchId, u64)> {
         let lacking = self.coverage.refused_us().keys().chain(self.seen.repeats.keys());
+        let lacking = lacking.chain(self.seen.foreseen.keys());
         let lacking = lacking.copied().filter(|it| !self.sources.removed().contains(it));
         let mut switches = Vec::from_iter(self.unsure(time_us).map(|it| it.0).chain(lacking));
         switches.sort_unstable();

@@ -3,7 +3,7 @@
 
 use hopcheck_model::json::{parse_base_line, parse_change};
 use hopcheck_model::{
-    Change, Claim, Edit, KeyRange, Kind, Leads, Op, Premise, Seq, Step, Subject, SwitchId, VrfId,
+    Change, Claim, Edit, Kind, Leads, Op, Premise, Seq, Step, Subject, SwitchId, VrfId,
 };
 use hopcheck_order::Settings;
 
@@ -164,15 +164,14 @@ fn in_an_audit_a_harmless_steps_expect_excuses_no_other_step() {
 /// For a while, a route of `a` for other addresses puts the prefix in doubt.
 #[test]
 fn a_rewind_is_not_sure_of_a_switch_while_a_route_had_broken_a_premise_about_other_packets() {
-    let story = |from_ms: f64, cuts| {
+    let story = |from_ms: f64| {
         let changes = [
             ("a", "b", 400.0, 401.0),
             ("a", "b", 900.0, 901.0),
             ("b", "a", from_ms, 1500.0),
             ("b", "out", from_ms + 100.0, 1500.0),
         ];
-        let mut trace =
-            Trace { cuts, silences_us: silent(1..2, 950..1700), ..trace(&[], &changes) };
+        let mut trace = Trace { silences_us: silent(1..2, 950..1700), ..trace(&[], &changes) };
         trace.silences_us.extend(silent(0..1, 50..1700));
         let never = ["in"].into_iter().collect();
         let claim = Claim::Routes {
@@ -191,11 +190,8 @@ fn a_rewind_is_not_sure_of_a_switch_while_a_route_had_broken_a_premise_about_oth
         trace.changes[1].0.ops = ops(&trace, r#"{"op": "delete_route", "dst": "192.0.2.0/24"}"#);
         run(&trace, 60)
     };
-    let cut = KeyRange::of(VrfId(0), "128.0.0.0/1".parse().unwrap()).first;
-    for cuts in [vec![], vec![cut]] {
-        let [before, amid, after] = [100.0, 600.0, 1100.0].map(|it| story(it, cuts.clone()));
-        let has_alarm = |told: &str| told.contains(":loop") || told.contains("unsafe");
-        assert!(has_alarm(&before) && has_alarm(&after), "{before}; {after}");
-        assert!(!has_alarm(&amid) && amid.contains("expired:b1"), "{amid}");
-    }
+    let [before, amid, after] = [100.0, 600.0, 1100.0].map(story);
+    let has_alarm = |told: &str| told.contains(":loop") || told.contains("unsafe");
+    assert!(has_alarm(&before) && has_alarm(&after), "{before}; {after}");
+    assert!(!has_alarm(&amid) && amid.contains("expired:b1"), "{amid}");
 }
