@@ -143,6 +143,8 @@ impl<'a> Planner<'a, '_> {
     /// `None` if there is nothing to do.
     pub fn job(&mut self, own: &'a Past, ground: Ground, parts: Vec<Part>) -> Option<Job> {
         if self.lagging.blurs(own) {
+            // The review lists stale switches only for the times of the steps that it names.
+            let parts = parts.into_iter().filter(|_| ground >= Ground::Late);
             let by_clocks = reach::scope_of_parts(parts, self.within);
             return Some(Job { by_clocks, is_crowded: true, is_blurred: true, ..Job::default() });
         }
