@@ -18,8 +18,9 @@ const LOOKS_PER_CUT: usize = 64_000;
 const OWN_VISITS: usize = 100_000;
 const SHARED_VISITS: usize = 200_000;
 const FEWEST_WALKS: usize = 32;
-/// Those counts suit cuts that take no more of the engine's work than this for each switch, or in all.
+/// Those counts suit cuts that take no more of the engine's work than this for each switch, within these bounds.
 const PLAIN_WORK: u64 = 1000;
+const LEAST_PLAIN_WORK: u64 = 500_000;
 const MOST_PLAIN_WORK: u64 = 10_000_000;
 /// What they take beyond it comes out of this much, which is a few seconds', and each step adds some.
 const SHARED_WORK: i64 = 100_000_000;
@@ -54,7 +55,7 @@ impl Budget {
             cuts: Allowance { each, own: 0, shared },
             walks: Allowance { each: walks(OWN_VISITS), own: 0, shared: walks(SHARED_VISITS) },
             work: SHARED_WORK,
-            plain_work: MOST_PLAIN_WORK.min(PLAIN_WORK * switches as u64),
+            plain_work: (PLAIN_WORK * switches as u64).clamp(LEAST_PLAIN_WORK, MOST_PLAIN_WORK),
             looks: shared * LOOKS_PER_CUT,
             most_cuts_for_one: MOST_CUTS_FOR_ONE * cheapness,
         }
