@@ -6,10 +6,10 @@
 
 **Cause.** Progress was believed once its `seq` was taken, by anyone.
 
-**Fix.** The log keeps each source's first undo that it has yet to count. If the progress that first counts it ends a silence, that silence is a gap. Progress with a lower `seq`, or a report with a higher one, covers it as ever.
+**Fix.** The log keeps each source's first undo that it has yet to count. If the progress that first counts it ends a silence, that silence is a gap. Progress with a lower `seq`, or a report with a higher one, covers it as ever. The gap alone only moved the phantom to the audit that follows an expiry, so reviews also wait two seconds for the report.
 
-**Weighed.** A wait for the report has no length that is safe.
+**Weighed.** A wait for the report has no length that is safe by itself. One that comes later still can find that audit done.
 
-**Test.** `progress_that_overtakes_a_report_with_an_undos_seq_confirms_nothing` in `crates/cluster/tests/fleet/gaps.rs`.
+**Test.** `progress_that_overtakes_a_report_with_an_undos_seq_confirms_nothing` and the next, in `crates/cluster/tests/fleet/gaps.rs`.
 
 **Cost.** A field at the end of `time.gaps.N`. If the source did mean the undo, suspicions from its silence expire. Another sender's plain untimed change can't be told from the source's own, and is still counted.
