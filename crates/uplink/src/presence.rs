@@ -223,7 +223,7 @@ impl Presence {
                     }
                 };
                 match leader.clone() {
-                    Some(node) => drop(select(pin!(answer(node)), pin!(until_replaced)).await),
+                    Some(node) => _ = select(pin!(answer(node)), pin!(until_replaced)).await,
                     None => until_replaced.await,
                 }
             }

@@ -46,14 +46,10 @@ impl Pace {
         self.rested_us = ended_us + REST * (ended_us - began_us);
     }
 
-    /// Whether verdicts are.
-    pub fn is_behind(&self, now_us: u64) -> bool {
-        self.unjudged.front().is_some_and(|it| it.0 + BEHIND_US <= now_us)
-    }
-
     /// `has_backlog` if changes are waiting for their positions in one.
     pub fn allows_rewind(&self, now_us: u64, has_backlog: bool) -> bool {
-        (now_us >= self.rested_us || !self.is_behind(now_us) && !has_backlog)
+        let is_behind = self.unjudged.front().is_some_and(|it| it.0 + BEHIND_US <= now_us);
+        (now_us >= self.rested_us || !is_behind && !has_backlog)
             && self.flooded_since_us.is_none_or(|since_us| since_us + LONGEST_FLOOD_US <= now_us)
     }
 }

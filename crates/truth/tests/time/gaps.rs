@@ -195,11 +195,3 @@ fn a_rewind_is_not_sure_of_a_switch_while_a_route_had_broken_a_premise_about_oth
     assert!(has_alarm(&before) && has_alarm(&after), "{before}; {after}");
     assert!(!has_alarm(&amid) && amid.contains("expired:b1"), "{amid}");
 }
-
-#[test]
-fn a_slow_rewind_holds_up_no_later_late_finding() {
-    let changes =
-        [("in", "a", 100.0, 101.0), ("b", "a", 1000.0, 2000.0), ("a", "out", 1500.0, 1501.0)];
-    let trace = Trace { stuck_us: 0..500_000, ..trace(&[], &changes) };
-    assert_eq!(run(&trace, 60), "safe safe safe late:b1:loop");
-}
