@@ -4,12 +4,12 @@
 
 **How it showed.** A tunnel into itself, among eight close changes, delayed an unrelated late finding by 65 s, even with the budget for work.
 
-**Cause.** Each of its cuts took 2 to 6 million units of work, and the budget forgives 10 million for each. Rewinds went one at a time.
+**Cause.** Each of its cuts took 2 to 6 million units of work. The budget forgave 10 million for each, even on a small network, which gets 32 times as many cuts.
 
-**Fix.** While verdicts keep up, one rewind at a time may overtake a pass that has taken 0.75 s.
+**Fix.** It forgives 1,000 for each switch, and at least 1.5 million. The delay is now 3 s in a development build, which is still more than the second that is due.
 
-**Tried and failed.** Forgiving less on small networks cut the delay to 4 s. But ordinary crowds with intents have cuts as dear, and `edits::nor_among_many` then had an `unchecked` step, even with half a million forgiven. With a million it still overdraws the budget.
+**Tried and failed.** Forgiving half a million or less left a step of `edits::nor_among_many` unchecked, since crowds with intents have cuts nearly as dear. That test now uses about three quarters of the budget. Letting a second rewind overtake a slow one passed in the model, but not in the tester's script on four cores.
 
-**Test.** `a_slow_rewind_holds_up_no_later_late_finding` in `crates/truth/tests/time/gaps.rs`.
+**Test.** `cuts_that_are_dear_for_a_small_network_use_up_the_work` in `crates/rewind/src/budget.rs`.
 
-**Cost.** A verifier may spend one more core on rewinds. The slow one still takes its minute, audits wait for it, and two at once hold up the rest.
+**Cost.** Dear crowds on networks of under 10,000 switches are `unchecked` sooner.
