@@ -13,6 +13,7 @@ This amends the [reference for sweeps](pages-from-what-is-owed.md#reference). A 
 A sweep reads its steps once to nominate, replays them on an engine with no proof, and reads them again only if the engine had something to say. A network with no filters and no rewrites needs no replay.
 
 The replay and the payments each get a million visits of a vertex. Past that, the older guesses stand in (`Said::lost.unknown`), and `HopcheckUnchecked` fires for 15 minutes. An unpaid debt with no loss is silent, so payments past the bound only wait.
+So it fires if a sweep had over 10,000 witnesses while a fault was expected, since one that is left out may have narrowed that.
 The leader has no engine, so its account ahead of the sweeps, which matters only if the log is lost in between, still guesses. The cost at full size wasn't measured.
 
 Loading the ACLs into the sweep's own plain tables was dropped on paper: it would have been a second engine.

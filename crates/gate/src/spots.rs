@@ -143,7 +143,13 @@ impl Spots {
 
     pub fn status(&self, switch: SwitchId, network: &Network) -> Option<BlindSpot> {
         let (spot, switch) = (self.0.get(&switch)?, network.switch_name(switch).clone());
-        Some(BlindSpot { switch, why: spot.why(), cause: spot.cause, since_us: spot.since_us })
+        Some(BlindSpot {
+            switch,
+            why: spot.why(),
+            cause: spot.cause,
+            since_us: spot.since_us,
+            known_us: Some(spot.known_us).filter(|&it| it > 0),
+        })
     }
 
     /// For `status` and alerts.

@@ -148,7 +148,7 @@ impl Alert {
     pub fn says_more_than(&self, older: &Self) -> bool {
         let differs = |key: &str| self.annotations.get(key) != older.annotations.get(key);
         let [own, others] = [self, older].map(|it| BTreeSet::from_iter(it.named()));
-        differs("blame") || differs("summary") || own != others
+        differs("blame") || differs("suspected") || differs("summary") || own != others
     }
 
     pub fn summary(&self) -> &str {

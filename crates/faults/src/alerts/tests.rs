@@ -222,6 +222,7 @@ fn unsynced(switch: &str) -> BlindSpot {
         why: String::new(),
         cause: BlindCause::Restored,
         since_us: 0,
+        known_us: None,
     }
 }
 
@@ -304,5 +305,21 @@ fn no_outage_takes_the_labels_of_another_that_still_fires() {
         assert_eq!(first.iter().filter(|it| it.is_critical()).count(), 2, "{first:?}");
         assert!(first.contains(&older));
         assert_eq!(first, later);
+    }
+}
+
+#[test]
+fn a_source_that_only_lags_is_no_blind_spot_until_it_stops_or_falls_far_behind() {
+    for (lag_ms, stop_ms, pages) in
+        [(1500, u64::MAX, false), (1500, 110_000, true), (90_000, u64::MAX, true)]
+    {
+        let mut outbox = Outbox::default();
+        outbox.handle_settings(&["w".into()], 0);
+        for now_ms in (100_000..130_000).step_by(500) {
+            let known_us = Some((stop_ms.min(now_ms / 1000 * 1000) - lag_ms) * 1000);
+            let spot = BlindSpot { cause: BlindCause::Stale, known_us, ..unsynced("s0") };
+            update(&mut outbox, &Paging::default(), None, &[spot], now_ms);
+        }
+        assert_eq!(!paged(&mut outbox).is_empty(), pages, "{lag_ms} {stop_ms}");
     }
 }

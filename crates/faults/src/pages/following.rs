@@ -17,7 +17,7 @@ use super::{MOST_WATCHES, Pages};
 use crate::probes::{listed_headers, prefix_of};
 use crate::register::{id_of, may_stand_in};
 use crate::replay::{Probe, is_mended_by};
-use crate::sweep::{Lookback, intersection, union};
+use crate::sweep::{Lookback, Unseen, intersection, union};
 
 /// An alert names so many destinations beside its own.
 const MOST_JOINED: usize = 64;
@@ -121,12 +121,39 @@ impl Outage {
         let near = changes.iter().filter(|it| {
             it.is_watched && it.position > self.sample.opened.position && it.footprint.touches(&own)
         });
+        self.is_mended_by(&near.map(|it| it.position).collect(), (ledger, at), network)
+    }
+
+    /// Whether it is mended only by a guess that a switch's source made as it lost sight of that.
+    fn is_out_of_sight(
+        &mut self,
+        unseen: &[Unseen],
+        (ledger, at): (&Ledger, Position),
+        earlier: Position,
+        network: &Network,
+    ) -> bool {
+        self.unseen.retain(|switch, since| {
+            unseen.iter().any(|it| it.switch == *switch && it.since >= *since)
+        });
+        let new = unseen.iter().filter(|it| it.since > earlier.max(self.sample.opened.position));
+        if self.is_mended_by(&new.clone().map(|it| it.since).collect(), (ledger, at), network) {
+            self.unseen.extend(new.map(|it| (it.switch.clone(), it.since)));
+        }
+        !self.unseen.is_empty()
+    }
+
+    fn is_mended_by(
+        &self,
+        steps: &BTreeSet<Position>,
+        (ledger, at): (&Ledger, Position),
+        network: &Network,
+    ) -> bool {
         let witness = self.tracked().fault.witness;
         let named = listed_headers(&witness, network)
             .map(|it| Probe { header: it.named(network), ..Probe::of(&witness) });
         let probes =
             Vec::from_iter(named.chain([Probe::of_finding(&witness), self.finding.clone()]));
-        is_mended_by(ledger, &probes, &near.map(|it| it.position).collect(), at).unwrap_or(true)
+        is_mended_by(ledger, &probes, steps, at).unwrap_or(true)
     }
 
     /// Those of its debts and root causes that still stand.
@@ -269,7 +296,14 @@ impl Pages {
             outage.mended_at = awaits_an_install.then_some(at);
             // A confirmation takes no position, so nothing else would call for the next sweep.
             self.is_stale |= awaits_an_install;
-            let is_unswept = is_unswept || awaits_an_install;
+            let seems_mended =
+                shares.is_empty() && !outage.sample.is_waived(listing.waivers, network);
+            if !(seems_mended
+                && outage.is_out_of_sight(&self.debts.unseen, (ledger, at), earlier, network))
+            {
+                outage.unseen.clear();
+            }
+            let is_unswept = is_unswept || awaits_an_install || !outage.unseen.is_empty();
             let Sample { fault, steps, probe, .. } = &mut outage.sample;
             let may_stand = self.too_complex.iter().any(|it| may_stand_in(fault, it));
             let stands = is_unswept || may_stand || !shares.is_empty();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::Ledger;
-use hopcheck_model::{Fault, Kind, Name, Network, Position, Scope};
+use hopcheck_model::{Fault, Kind, Name, Network, Position, Scope, Waiver};
 
 use super::following::Destination;
 use super::outage::Outage;
@@ -28,6 +28,7 @@ pub(super) struct Listing<'a> {
     /// By the step that owes them, and kind.
     owed: BTreeMap<(Culprit, Kind), Vec<Sample>>,
     pub gained: Vec<Sample>,
+    pub waivers: &'a [Waiver],
     watches: &'a [Scope],
     watched: Vec<Vec<Fault>>,
     /// By id, the destinations that the watches name.
@@ -69,7 +70,15 @@ impl<'a> Listing<'a> {
         for fault in watched.iter().flatten() {
             watched_names.entry(id_of(fault)).or_default().extend(Destination::all_of(fault));
         }
-        Self { causes, owed, gained, watches: &asked.watches, watched, watched_names }
+        Self {
+            causes,
+            owed,
+            gained,
+            waivers: &asked.in_force,
+            watches: &asked.watches,
+            watched,
+            watched_names,
+        }
     }
 
     /// The root causes, and the debts.

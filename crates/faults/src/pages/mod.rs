@@ -14,11 +14,12 @@ mod losses;
 mod outage;
 mod paging;
 mod sample;
+mod sight;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_cluster::message::Restore;
+use hopcheck_cluster::message::{BlindSpot, Restore};
 use hopcheck_cluster::{Uninstalled, UninstalledChange};
 use hopcheck_ledger::{Base, Error, Head, Ledger};
 use hopcheck_model::{Fault, Footprint, KeyRange, Match, Name, Network, Position, Scope, Waiver};
@@ -29,6 +30,7 @@ pub use self::losses::Loss;
 use self::outage::Outage;
 pub use self::paging::Paging;
 use self::sample::Sample;
+use self::sight::Blindness;
 use self::verdicts::Reading;
 use crate::register::{abridge, id_of};
 use crate::sweep::{Debts, Lookback, Sweep, Swept};
@@ -72,6 +74,8 @@ pub struct Pages {
     /// Those in the cut of the sweep that is being taken in.
     #[serde(skip)]
     uninstalled: Vec<UninstalledChange>,
+    #[serde(skip)]
+    blindness: Blindness,
     /// The sweep that is under way, and the last that this leader has taken in.
     #[serde(skip)]
     asked: Option<Asked>,
@@ -102,6 +106,8 @@ pub struct Conditions {
     pub restore: Option<Restore>,
     /// Some switch has yet to send its tables again after a restore.
     pub awaits_a_resync: bool,
+    /// They are needed only while [`Paging::has_suspects`].
+    pub blind: Option<Vec<BlindSpot>>,
     /// At least the unswept steps that only took back changes which were never installed.
     pub retractions: Vec<Position>,
     pub now_ms: u64,
@@ -174,8 +180,9 @@ impl Pages {
     pub fn has_news_for(&self, older: &Self) -> bool {
         fn brief(own: &Pages) -> impl PartialEq {
             let samples = own.samples.iter().filter(|it| it.is_listed || it.has_stood);
-            let samples = samples.map(|it| (&it.probe, &it.opened, it.paged_ms));
-            let outages = own.outages.iter().map(|it| (it.alert(), &it.causes, &it.sample.steps));
+            let samples = samples.map(|it| (&it.probe, &it.opened, it.paged_ms, &it.awaited));
+            let outages =
+                own.outages.iter().map(|it| (it.alert(), &it.causes, &it.sample.steps, &it.unseen));
             let inherited = Vec::from_iter(own.inherited.iter().map(|it| it.is_adopted));
             let doubts = (&own.too_complex, own.gap_ms, own.unsure_ms);
             let firing = (Vec::from_iter(samples), Vec::from_iter(outages));
@@ -203,6 +210,10 @@ impl Pages {
             .chain(&mut self.gap_ms)
             .chain(&mut self.unsure_ms)
             .for_each(|it| *it = conditions.now_ms.min(*it));
+        self.blindness.update(conditions.blind.as_deref(), conditions.now_ms);
+        for Sample { awaited, opened, .. } in &mut self.samples {
+            awaited.retain(|it| self.blindness.may_hide(it, opened.unix_ms));
+        }
         if conditions.after_ms.is_none() {
             // Sweeps go on, so their samples are there when alerts are turned on.
             self.reading = Reading::at(self.debts.swept().min(head.stored), head);
@@ -249,7 +260,8 @@ impl Pages {
         let now = ledger.head().stored;
         let standing = self.examine(ledger, looked, (now, conditions.now_ms), is_late)?;
 
-        self.is_stale |= due.iter().any(|&it| self.samples[it].is_listed);
+        let held = standing.iter().filter(|it| it.is_listed && it.is_held()).count();
+        self.is_stale |= due.iter().filter(|&&it| self.samples[it].is_listed).count() > held;
         let mut indexes = 0..;
         self.samples.retain(|_| !indexes.next().is_some_and(|it| due.contains(&it)));
         let (firing, waiting): (Vec<_>, Vec<_>) =
@@ -347,9 +359,14 @@ impl Pages {
                 self.inherited[..asked.inherited].iter_mut().for_each(|it| it.is_adopted = true)
             }
         }
+        self.samples.iter_mut().for_each(|it| it.is_unmodelled = false);
         self.listed = standing.iter().map(id_of).collect();
         self.found = found.iter().map(|it| (id_of(&it.fault), it.fault.clone())).collect();
         self.debts.repaid = touched_by(&uninstalled.changes, &self.debts.repaid);
+        self.debts.given_up.retain(|_, it| {
+            *it = touched_by(&uninstalled.changes, it);
+            !it.ranges().is_empty()
+        });
         self.uninstalled = uninstalled.changes;
         self.take_listing((found, watched, grown), &asked, (&broken, earlier), (ledger, &network));
         self.uninstalled = Vec::new();

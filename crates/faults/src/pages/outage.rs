@@ -1,6 +1,6 @@
 //! A sample that has fired, and which samples share its alert.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Name, Position, Row, TrackedFault};
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,9 @@ pub(super) struct Outage {
     /// The last sweep had room to name all its destinations.
     #[serde(default)]
     pub names_all: bool,
+    /// It seems mended only by the steps with which these switches' tables ceased to be known.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unseen: BTreeMap<Name, Position>,
     /// All that it named is mended. It ends with the next sweep, unless one of these finds a fault.
     #[serde(skip)]
     pub lookbacks: Vec<Lookback>,
@@ -46,8 +49,20 @@ pub(super) struct Outage {
 impl Outage {
     pub fn new(sample: Sample, id: Name, apart: Option<Position>) -> Self {
         let (causes, fired, finding) = ([id.clone()].into(), sample.seen, sample.probe.clone());
-        let (joined, names_all, lookbacks, mended_at) = Default::default();
-        Self { sample, id, apart, causes, fired, finding, joined, names_all, lookbacks, mended_at }
+        let (joined, unseen, names_all, lookbacks, mended_at) = Default::default();
+        Self {
+            sample,
+            id,
+            apart,
+            causes,
+            fired,
+            finding,
+            joined,
+            unseen,
+            names_all,
+            lookbacks,
+            mended_at,
+        }
     }
 
     pub fn tracked(&self) -> TrackedFault {

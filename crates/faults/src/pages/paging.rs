@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Base, Head};
-use hopcheck_model::{Name, Network, Position, TrackedFault, Waiver};
+use hopcheck_model::{Moment, Name, Network, Position, TrackedFault, Waiver};
 
 use super::{Loss, Pages};
 use crate::alerts::Alert;
-use crate::register::{id_of, tracked};
+use crate::register::{Register, id_of, tracked};
 use crate::waivers::covers;
 
 #[derive(Clone, Default)]
@@ -17,6 +17,8 @@ pub struct Paging {
     pub(crate) switches: BTreeMap<Name, BTreeSet<Name>>,
     /// One for each id that pages, or will if it lasts.
     faults: BTreeMap<Name, TrackedFault>,
+    /// By blind switch, the root causes that are only suspected because of it.
+    pub(crate) suspects: BTreeMap<Name, BTreeSet<String>>,
     /// The ids of all the root causes that the alerts speak for.
     told: BTreeSet<Name>,
     /// The base and the position of this leader's last sweep.
@@ -67,7 +69,14 @@ impl Pages {
             let own = outage.sample.fault.witness.hops().map(|it| it.switch.clone());
             switches.entry(outage.id.clone()).or_default().extend(own);
         }
+        let mut suspects = BTreeMap::<_, BTreeSet<_>>::new();
+        for sample in &self.samples {
+            for switch in &sample.awaited {
+                suspects.entry(switch.clone()).or_default().insert(sample.fault.cause.clone());
+            }
+        }
         Paging {
+            suspects,
             alerts: alerts.collect(),
             switches,
             faults,
@@ -83,15 +92,22 @@ impl Pages {
 }
 
 impl Paging {
+    /// Whether some page waits for a blind switch.
+    pub fn has_suspects(&self) -> bool {
+        !self.suspects.is_empty()
+    }
+
     /// Marks those of an audit's faults that page or are waived. After them it puts those that no
     /// audit lists, such as a prefix that is lost everywhere.
     pub fn complete(
         &self,
         mut audited: Vec<TrackedFault>,
+        register: &Register,
         in_force: &[Waiver],
         network: &Network,
     ) -> Vec<TrackedFault> {
-        let mut others = self.faults.clone();
+        let mut others =
+            BTreeMap::from_iter(self.ids(register).map(|id| (id, self.faults[id].clone())));
         for fault in &mut audited {
             fault.pages = others.remove(&fault.id).is_some_and(|it| it.pages)
                 || self.told.contains(&fault.id);
@@ -106,8 +122,15 @@ impl Paging {
         audited
     }
 
-    /// The ids that [`Self::complete`] lists whatever the audit has.
-    pub fn ids(&self) -> impl Iterator<Item = &Name> {
-        self.faults.keys()
+    /// The ids that [`Self::complete`] lists whatever the audit has. The register may know of later repairs.
+    pub fn ids<'a>(&'a self, register: &'a Register) -> impl Iterator<Item = &'a Name> {
+        let is_later = |at: &Moment| {
+            self.swept.is_some_and(|(base, swept)| base == register.base && at.position > swept)
+        };
+        let cleared = register.cleared.iter().map(|it| &it.tracked);
+        let mended = BTreeSet::from_iter(
+            cleared.filter(|it| it.cleared.as_ref().is_some_and(is_later)).map(|it| &it.id),
+        );
+        self.faults.keys().filter(move |id| !mended.contains(id))
     }
 }

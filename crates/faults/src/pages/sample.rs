@@ -11,6 +11,7 @@ use hopcheck_model::{
 use serde::{Deserialize, Serialize};
 
 use super::Pages;
+use super::sight::UnmodelledRoutes;
 use crate::moments::moment_of;
 use crate::probes::{listed_headers, listed_prefixes};
 use crate::replay::{Life, Probe, lives};
@@ -47,6 +48,12 @@ pub(super) struct Sample {
     /// When it first paged.
     pub paged_ms: Option<u64>,
     pub blast: Option<Blast>,
+    /// It is only suspected, until these switches have reported.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub awaited: BTreeSet<Name>,
+    /// It rests on a route that isn't modelled, so it waits for the next sweep.
+    #[serde(default)]
+    pub is_unmodelled: bool,
 }
 
 /// A step that has lost claims. Its switch tells it from one that a lost log had at the same position.
@@ -89,6 +96,8 @@ impl Sample {
             has_stood: false,
             paged_ms: None,
             blast: None,
+            awaited: BTreeSet::new(),
+            is_unmodelled: false,
             fault,
         }
     }
@@ -120,8 +129,14 @@ impl Sample {
             && self.steps.is_empty()
     }
 
+    pub fn is_held(&self) -> bool {
+        self.is_unmodelled || !self.awaited.is_empty()
+    }
+
     pub fn is_due(&self, old_ms: u64, in_force: &[Waiver], network: &Network) -> bool {
-        self.opened.unix_ms <= old_ms && !(self.has_stood && self.is_waived(in_force, network))
+        self.opened.unix_ms <= old_ms
+            && !self.is_held()
+            && !(self.has_stood && self.is_waived(in_force, network))
     }
 
     /// Whether its root cause is only that a destination is lost everywhere.
@@ -302,12 +317,16 @@ impl Pages {
         let others = doubtful.flat_map(|it| listed_headers(&it.fault.witness, &network));
         let headers = standing.iter().map(|it| it.1).chain(others).collect();
         let (mut engine, _) = engine_for(ledger, now, headers)?;
-        let named = standing.into_iter().filter_map(|(mut sample, header)| {
+        let (unmodelled, mut named) = (UnmodelledRoutes::of(&engine), Vec::new());
+        for (mut sample, header) in standing {
             sample.weigh(&mut engine, self.debts.owed_since(&header).is_some(), &network);
-            let counts = self.name(&mut sample, &header, &mut engine);
-            counts.then_some(sample)
-        });
-        Ok(named.collect())
+            if self.name(&mut sample, &header, &mut engine) {
+                sample.awaited = self.blindness.awaited_by(&sample, ledger)?;
+                sample.is_unmodelled = unmodelled.explain(&sample, &header, ledger)?;
+                named.extend((sample.is_listed || !sample.is_unmodelled).then_some(sample));
+            }
+        }
+        Ok(named)
     }
 
     /// Gives a sample that stands its root cause and its blast radius, and says whether it counts.

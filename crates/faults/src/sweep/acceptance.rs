@@ -213,8 +213,9 @@ impl<'a> Acceptances<'a> {
     }
 
     /// Ends what is provisional in the classes that no replay has followed, if they are `claimed` again.
-    pub fn end_provisional(&mut self, claimed: &Scope) {
-        let back = intersection(claimed, &self.undecided);
+    /// So it does where the expected change was `retracted`.
+    pub fn end_provisional(&mut self, claimed: &Scope, retracted: &Scope) {
+        let back = union([&intersection(claimed, &self.undecided), retracted]);
         for Accepted { cause, headers } in &mut self.provisional {
             let ended = intersection(&headers.within, &back);
             headers.within = difference(&headers.within, &ended);

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ranges::{as_prefixes, destinations, difference, intersection, prefixes, union};
 use super::restored::SinceRestore;
+use super::unseen::Unseen;
 
 /// All that a sweep needs to know of the steps before it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +31,10 @@ pub struct Debts {
     /// What is or has been owed, and may have been paid only by a change that isn't installed.
     #[serde(with = "as_prefixes")]
     pub(crate) repaid: Scope,
+    /// By switch, what it gave up with an `expect`, by a change that may not be installed.
+    pub(crate) given_up: BTreeMap<Name, Scope>,
+    /// Every shard has all of them.
+    pub(crate) unseen: Vec<Unseen>,
     /// By switch, what it claimed until an unmodelled route took over.
     pub(super) hidden: BTreeMap<Name, Vec<Part>>,
     /// By switch, what it didn't claim until then, and no switch has rerouted since.
@@ -473,6 +478,10 @@ impl Debts {
         self.since_restore.iter_mut().zip(other.since_restore).for_each(|(own, it)| own.merge(it));
         self.losing = union([&self.losing, &other.losing]);
         self.repaid = union([&self.repaid, &other.repaid]);
+        for (switch, scope) in other.given_up {
+            let own = self.given_up.entry(switch).or_default();
+            *own = union([&*own, &scope]);
+        }
         self.denied.extend(other.denied);
     }
 }

@@ -21,6 +21,7 @@
 //! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
 //! | `lapses` | which of many are expected again after an overlap |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
+//! | `unseen` | which switches their sources have lost sight of |
 //! | `lookback` | which destinations were broken before |
 //! | `supply`, `ranges` | reading tables and steps; sets of destinations |
 
@@ -45,6 +46,7 @@ mod shard;
 mod stand_in;
 mod supply;
 mod trail;
+mod unseen;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
@@ -67,6 +69,7 @@ pub(crate) use self::ranges::{intersection, union};
 pub use self::stand_in::faults_if_wanted;
 use self::supply::{FromLedger, Source};
 pub use self::supply::{Snapshot, Supplier, Unsupplied};
+pub(crate) use self::unseen::Unseen;
 use crate::stored;
 
 /// Follows a switch's name in the cause of a loss that no plain audit lists.
@@ -122,6 +125,9 @@ struct Verdicts {
     #[serde(default)]
     looping: Vec<Position>,
     witnesses: VecDeque<Witnessed>,
+    /// There were more.
+    #[serde(default)]
+    is_cut_short: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -367,6 +373,7 @@ impl Verdicts {
             });
             if self.witnesses.len() > MOST_WITNESSES {
                 self.witnesses.pop_front();
+                self.is_cut_short = true;
             }
         }
     }

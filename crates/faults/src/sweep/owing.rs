@@ -73,6 +73,7 @@ pub(super) struct Account {
     /// What a lost log owed. A resync that shows the same loss is no news.
     inherited: BTreeMap<Demand, Scope>,
     repaid: Scope,
+    given_up: BTreeMap<Name, RangeMap<()>>,
     pub since_restore: Option<SinceRestore>,
     pub hidden: Hidden,
 }
@@ -87,6 +88,10 @@ impl Account {
             repaid: intersection(&debts.repaid, scope),
             ..Self::default()
         };
+        for (switch, all) in &debts.given_up {
+            let own = account.given_up.entry(switch.clone()).or_default();
+            intersection(all, scope).ranges().iter().for_each(|&it| own.insert(it, ()));
+        }
         for owed @ Owed { since, switch, demand, retired_by, is_adopted, parts } in &debts.owed {
             if notes.is_some() && owed.is_inherited() && owed.was_due(notes) {
                 let known = account.inherited.entry(demand.clone()).or_default();
@@ -206,6 +211,7 @@ impl Account {
             self.withdraw(occasion, &expected, route);
             self.follow_loopbacks(occasion, &expected.whole, route);
         }
+        self.follow_given_up(occasion, &expected.whole, &routes);
         let is_a_first_resync =
             self.notes(occasion).is_some_and(|it| it.note_resyncs(occasion.step));
         if is_a_first_resync
@@ -260,6 +266,44 @@ impl Account {
             let is_news = !news(&demand_of(&only(&witness.header)), host).is_empty();
             if is_news && !routes.iter().any(was_unmodelled) {
                 self.believe(occasion, witness);
+            }
+        }
+    }
+
+    pub fn given_up(&self) -> BTreeMap<Name, Scope> {
+        self.given_up
+            .iter()
+            .map(|(switch, own)| (switch.clone(), own.iter().map(|it| it.0).collect()))
+            .collect()
+    }
+
+    /// A change that was never installed gave nothing up, so its retraction owes what isn't back.
+    fn follow_given_up(&mut self, occasion: &Occasion, expected: &Scope, routes: &[RouteMove]) {
+        let name = |switch| occasion.network.switch_name(switch);
+        // Another change of that switch may expect the same loss.
+        for change in occasion.step.changes.iter().filter(|_| !occasion.is_a_retraction) {
+            let Some(own) = self.given_up.get_mut(name(change.switch)) else { continue };
+            expected.ranges().iter().for_each(|&it| own.remove(it));
+        }
+        for moved in routes {
+            if occasion.is_a_retraction {
+                let Some((own, after)) = self.given_up.get_mut(name(moved.switch)).zip(moved.after)
+                else {
+                    continue;
+                };
+                let parts = Vec::from_iter(own.within(moved.range).map(|it| it.0));
+                own.remove(moved.range);
+                let debt = occasion.debt(Some(moved.switch), Names::only(after.prefix));
+                parts.into_iter().for_each(|it| self.owe(&WHOLE, it, &debt));
+            } else if expected.within(moved.range).next().is_some() && occasion.loses(moved) {
+                let delivered = self.delivered_before(occasion, moved).into_iter();
+                let parts = delivered
+                    .flat_map(|range| occasion.beyond_links(&RouteMove { range, ..*moved }));
+                let own = self.given_up.entry(name(moved.switch).clone()).or_default();
+                parts
+                    .filter(|_| !is_unmodelled(moved.before))
+                    .flat_map(|it| expected.within(it))
+                    .for_each(|it| own.insert(it, ()));
             }
         }
     }

@@ -17,6 +17,7 @@ use super::moves::{Moves, Survey, Switches};
 use super::owing::{Account, Occasion};
 use super::ranges::{RangeMap, destinations, difference, intersection, outside, union};
 use super::supply::{Source, Supplier, Unsupplied, Window};
+use super::unseen::{self, Unseen};
 use super::{Sweep, Swept, Witnessed, hidden, payment};
 use crate::moments::moment_of;
 
@@ -29,6 +30,7 @@ const MOST_AUDITS: usize = 6;
 struct Past {
     account: Account,
     nominations: Nominations,
+    unseen: Vec<Unseen>,
     denials: Denials,
     /// Those of the verdicts, and the like for each filter that their steps altered.
     witnesses: Vec<Witnessed>,
@@ -73,6 +75,7 @@ pub(super) async fn sweep(
     let asked = past.account.claims_to_read(summaries, &claimed);
     let all_claimed = union([&claimed, &claimed_in(source, asked, sweep.at).await?]);
     let repaid = past.account.owed_or_repaid(KeyRange::ALL);
+    let given_up = past.account.given_up();
     past.account.check_conditions(&all_claimed);
     past.account.settle(&mut engine, &claims);
     let gains = past.gains(&claims, &claimed, network);
@@ -115,7 +118,8 @@ pub(super) async fn sweep(
     let (rerouted, touched) =
         (past.rerouted.into_iter().collect(), past.touched.into_iter().collect());
     acceptances.update(source, &rerouted, &touched).await?;
-    acceptances.end_provisional(&claimed);
+    let retracted = owed.iter().filter(|it| sweep.retractions.contains(&it.since.position));
+    acceptances.end_provisional(&claimed, &union(&Vec::from_iter(retracted.map(Owed::scope))));
     let excused = acceptances.review_lapses(sweep, source).await?;
 
     let mut audits_left = MOST_AUDITS;
@@ -161,6 +165,9 @@ pub(super) async fn sweep(
     provisional.retain(|it| accepted.binary_search_by(|own| own.cause.cmp(&it.cause)).is_ok());
     let losing = denials::losing(findings.standing.iter().chain(&findings.waived), network);
     let losing = intersection(&losing, &scope);
+    // A witness that is left out may have shown a mistake inside an expected fault.
+    let is_unsure = sweep.verdicts.is_cut_short && !accepted.is_empty()
+        || said.values().any(|it| !it.lost.unknown.ranges().is_empty());
     let vrfs = (0..network.vrf_slots() as u32).map(|it| network.vrf_name(VrfId(it)).clone());
     Ok(Swept {
         debts: Debts {
@@ -170,6 +177,8 @@ pub(super) async fn sweep(
             vrfs: vrfs.collect(),
             owed,
             repaid,
+            given_up,
+            unseen: past.unseen,
             hidden,
             unused,
             accepted,
@@ -190,7 +199,7 @@ pub(super) async fn sweep(
         broken: Vec::new(),
         too_complex: findings.too_complex.into_iter().collect(),
         has_gap: sweep.has_gap,
-        is_unsure: said.values().any(|it| !it.lost.unknown.ranges().is_empty()),
+        is_unsure,
         grown: findings.grown,
     })
 }
@@ -229,7 +238,7 @@ impl Past {
     ) -> Result<Self, Unsupplied> {
         let (debts, scope) = (&sweep.debts, Scope::from(source.assignment.range));
         let mut past = Past { account: Account::open(debts, &scope), ..Past::default() };
-        past.denials = Denials::after(debts);
+        (past.denials, past.unseen) = (Denials::after(debts), debts.unseen.clone());
         let owed = debts.owed.iter().flat_map(|it| &it.parts);
         owed.for_each(|part| past.interrupted.insert(part.range(), ()));
         let mut switches = switches(sweep, source, window).await?;
@@ -265,6 +274,7 @@ impl Past {
             sweep.verdicts.shown_at(position).for_each(|it| past.note_witness(it, &moves));
             let is_broad = past.note_footprint(step.footprint());
             past.note_expects(position, &occasion, (&moves, is_broad), &scope);
+            unseen::follow(&mut past.unseen, (position, step), occasion.network);
             switches.declare(step);
         }
         for waiver in retiring.into_iter().filter(|it| it.after <= sweep.at) {

@@ -357,12 +357,14 @@ async fn conditions(serving: &Background<'_>) -> Result<Conditions, Stop> {
     let after_ms = (!settings.urls().is_empty()).then_some(settings.after_ms);
     // Listing the blind switches takes the leader's time, and matters only after a restore.
     let is_restored = serving.leadership.desk.pager.latest().is_some_and(|it| !it.has_inherited);
+    let has_suspects = serving.leadership.desk.pager.latest().is_some_and(|it| it.has_suspects());
     let restore = ancestry(serving.node).restores.pop();
     let conditions = serving.leadership.call(move |leader| Conditions {
         waivers: leader.waivers().iter().filter(|it| !it.is_for_unmodelled).cloned().collect(),
         after_ms,
         restore,
         awaits_a_resync: is_restored && awaits_a_resync(&leader.blind_statuses()),
+        blind: has_suspects.then(|| leader.blind_statuses()),
         retractions: leader.retractions(),
         now_ms: leader.now_us() / 1000,
     });

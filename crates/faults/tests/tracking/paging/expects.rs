@@ -80,3 +80,14 @@ fn a_route_that_is_not_back_after_an_expected_shut_pages() {
         play.mend();
     });
 }
+
+#[test]
+#[should_panic(expected = "10.1.1.0/24: {}")]
+fn known_issue_so_does_one_that_is_not_back_after_an_expected_shut_of_its_link() {
+    Fabric::new().play(|play| {
+        play.mean("spine1", port("d1", false), expect(Kind::BlackHole, RACKS[0]));
+        play.change("spine1", [unroute(RACKS[0])]);
+        play.change("spine1", port("d1", true));
+        play.assert_pages(RACKS[0]);
+    });
+}

@@ -297,3 +297,9 @@ fn every_unexpected_outage_pages_and_nothing_else_does() {
     let [due, meant] = [0, 1].map(|at| results.iter().flatten().map(|it| it[at]).sum::<usize>());
     assert!(due > 1000 && meant > 200, "{due} {meant}");
 }
+
+#[test]
+#[should_panic(expected = "a needless page")]
+fn known_issue_an_expected_break_for_one_port_is_silent_after_three_overlapping_outages() {
+    check(147).unwrap();
+}

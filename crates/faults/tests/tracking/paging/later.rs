@@ -65,3 +65,25 @@ fn one_whose_witness_is_mended_pages_beside_a_wide_alert() {
         });
     }
 }
+
+#[test]
+fn an_alert_that_outlasts_its_first_root_cause_marks_the_other_and_adds_no_line() {
+    for (mended, way) in [(RACKS[0], "d1"), (RACKS[1], "d2")] {
+        let mut scene = Fabric::new().scene();
+        scene
+            .world
+            .submit("spine1", RACKS[..2].iter().map(|it| route(it, "discard".into())).collect());
+        assert_eq!(scene.settle(), 1);
+        scene.lead("spine1", mended, &[way]);
+        // The tracker is ahead of the sweeps at first.
+        scene.leader.track(&scene.world.ledger(), &[], scene.now_ms, false);
+        for _ in 0..2 {
+            let open = scene.leader.open_faults(&scene.world.ledger(), &[]);
+            assert_eq!(
+                Vec::from_iter(open.iter().map(|it| (it.pages, it.beyond_audit))),
+                [(true, false)]
+            );
+            assert_eq!(scene.settle(), 1);
+        }
+    }
+}

@@ -26,6 +26,7 @@ mod overlaps;
 mod restores;
 mod resyncs;
 mod retirements;
+mod sight;
 mod stops;
 mod sweeps;
 mod unheard;

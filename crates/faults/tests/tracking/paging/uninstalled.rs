@@ -115,3 +115,23 @@ fn a_repair_that_is_tried_again_keeps_the_page_going_though_the_record_lists_no_
         scene.retract();
     }
 }
+
+#[test]
+fn the_expect_of_a_withdrawal_that_is_called_off_retires_nothing() {
+    const RACK: &str = "10.0.0.4/30";
+    for (is_meant, is_swept) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut scene, matching) =
+            (Scene::new(Default::default()), serde_json::json!({"dst": RACK}));
+        scene.world.submit_expecting("tor2", vec![unroute(RACK)], matching.clone());
+        scene.await_install(RACK);
+        let shut = super::world::port("h", false);
+        match is_meant {
+            true => scene.world.submit_with_expect("tor2", shut, matching),
+            false => scene.world.submit("tor2", shut),
+        };
+        is_swept.then(|| scene.settle());
+        scene.lead("tor2", RACK, &["h"]);
+        scene.retract();
+        assert_eq!(scene.settle(), usize::from(!is_meant), "{is_swept}");
+    }
+}
