@@ -3,7 +3,12 @@ groups:
   - name: hopcheck
     rules:
       - alert: HopcheckCannotJudge
-        expr: max by (job) (hopcheck_cluster_ready) == 0 or absent(hopcheck_cluster_ready)
+        # Only a leader has this metric. So a job also counts if it lacks it, and is named so or has had a node within a day.
+        expr: >-
+          max by (job) (hopcheck_cluster_ready) == 0
+          or (max by (job) (max_over_time(hopcheck_ready[1d])) unless max by (job) (hopcheck_cluster_ready)) and on (job) up
+          or max by (job) (up{job=~"hopcheck.*"}) unless max by (job) (hopcheck_cluster_ready)
+          or absent(hopcheck_cluster_ready) unless on () up{job=~"hopcheck.*"}
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -9,6 +9,7 @@
 
 pub mod earlier;
 mod following;
+mod lineage;
 mod listing;
 mod losses;
 mod outage;
@@ -24,8 +25,9 @@ use hopcheck_ledger::{Base, Error, Head, Ledger};
 use hopcheck_model::{Fault, Footprint, KeyRange, Name, Position, Scope, Waiver};
 use serde::{Deserialize, Serialize};
 
-use self::losses::Inherited;
+use self::lineage::Lineage;
 pub use self::losses::Loss;
+use self::losses::{Inherited, Unplaced};
 use self::outage::Outage;
 pub use self::paging::Paging;
 use self::sample::Sample;
@@ -61,6 +63,8 @@ pub struct Pages {
     weighed: BTreeSet<Name>,
     /// What parts of the log owed that a restore has lost.
     inherited: Vec<Inherited>,
+    unplaced: Unplaced,
+    lineage: Lineage,
     /// The destinations that the last sweep gave up on.
     too_complex: Vec<String>,
     /// When a sweep last found that retention had dropped steps which none had read.
@@ -177,7 +181,7 @@ impl Pages {
             let inherited = Vec::from_iter(own.inherited.iter().map(|it| it.is_adopted));
             let doubts = (&own.too_complex, own.gap_ms);
             let firing = (Vec::from_iter(samples), Vec::from_iter(outages));
-            (own.base, firing, &own.weighed, inherited, doubts, &own.retractions)
+            (own.base, firing, &own.weighed, (inherited, &own.unplaced), doubts, &own.retractions)
         }
         brief(self) != brief(older)
             || self.debts.has_news_for(&older.debts)
@@ -287,7 +291,7 @@ impl Pages {
         let restore = conditions.restore.filter(|it| is_recent(it) || !self.inherited.is_empty());
         debts.follow_restore(restore);
         if let Some(setup) = &head.setup {
-            Inherited::add_all(self.inherited.iter(), &mut debts, &setup.network, is_resynced);
+            self.add_inherited(&mut debts, &setup.network, is_resynced);
         }
         debts.trim();
         let granted = conditions.waivers.iter().filter(|it| it.after <= head.stored);

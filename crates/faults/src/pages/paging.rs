@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Base, Head};
-use hopcheck_model::{Name, Network, Position, TrackedFault, Waiver};
+use hopcheck_model::{End, Name, Network, Position, TrackedFault, Waiver};
 
 use super::{Loss, Pages};
 use crate::alerts::Alert;
@@ -15,6 +15,8 @@ pub struct Paging {
     pub(crate) alerts: Vec<Alert>,
     /// By the id of an alert's root cause, the switches on its witnesses' paths.
     pub(crate) switches: BTreeMap<Name, BTreeSet<Name>>,
+    /// Those of them that a loop goes round, or that lose the packet.
+    pub(crate) culprits: BTreeMap<Name, BTreeSet<Name>>,
     /// One for each id that pages, or will if it lasts.
     faults: BTreeMap<Name, TrackedFault>,
     /// The base and the position of this leader's last sweep.
@@ -55,13 +57,21 @@ impl Pages {
             }
         }
         let mut switches = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut culprits = switches.clone();
         for outage in &self.outages {
+            let ends = outage.sample.fault.witness.paths.iter().flat_map(|it| match it.end {
+                End::Loop => it.cycle(),
+                End::Delivered => &[],
+                _ => &it.hops[it.hops.len().saturating_sub(1)..],
+            });
+            culprits.entry(outage.id.clone()).or_default().extend(ends.map(|it| it.switch.clone()));
             let own = outage.sample.fault.witness.hops().map(|it| it.switch.clone());
             switches.entry(outage.id.clone()).or_default().extend(own);
         }
         Paging {
             alerts: alerts.collect(),
             switches,
+            culprits,
             faults,
             swept: self.answered.as_ref().map(|it| (it.base, self.debts.swept())),
             listed: self.listed.clone(),

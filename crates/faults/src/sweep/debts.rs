@@ -335,13 +335,15 @@ impl Debts {
 
     /// Takes over what a log owed that was given up. It knew what became of the backup's debts, so
     /// those go. Restored tables may still claim what it lost, so each sweep until the resyncs needs this.
-    pub(crate) fn adopt_owed(&mut self, lost: &Debts, network: &Network) {
+    /// If it parted at a `fork` before the backup was made, this log knows better what became of those.
+    pub(crate) fn adopt_owed(&mut self, lost: &Debts, fork: Option<Position>, network: &Network) {
         let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
-        self.owed.retain(|it| it.is_adopted || it.since.unix_ms > lost.swept_ms);
+        self.owed.retain(|it| it.is_adopted || fork.is_some() || it.since.unix_ms > lost.swept_ms);
         // The backup's last steps may have been dated only now, so what they retired gives way.
         let is_newer = |it: &mut Owed| it.is_adopted || it.was_due(self.since_restore.as_ref());
         let newer = Vec::from_iter(self.owed.extract_if(.., is_newer));
-        for mut owed in lost.owed.iter().cloned() {
+        let is_its_own = |it: &&Owed| it.is_inherited() || Some(it.since.position) > fork;
+        for mut owed in lost.owed.iter().filter(is_its_own).cloned() {
             let renumbered = |part: &Part| Some(Part { vrf: own_id(part.vrf)?, ..*part });
             owed.parts = owed.parts.iter().filter_map(renumbered).collect();
             self.owed.push(Owed { is_adopted: true, ..owed });
@@ -354,7 +356,7 @@ impl Debts {
     /// The same, with what it had accepted. If the switches have yet to send their tables again, call
     /// it once more after that.
     pub fn adopt(&mut self, lost: Debts, network: &Network, is_resynced: bool) {
-        self.adopt_owed(&lost, network);
+        self.adopt_owed(&lost, None, network);
         let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
         if lost.swept_ms > self.adopted_ms {
             (self.adopted_ms, self.outdated) = (lost.swept_ms, self.accepted.clone());
@@ -364,10 +366,6 @@ impl Debts {
             for Accepted { headers, .. } in &mut self.outdated {
                 headers.within = difference(&headers.within, &newer);
             }
-        }
-        for Accepted { cause, headers } in self.outdated.extract_if(.., |_| is_resynced) {
-            let own = self.accepted.iter_mut().filter(|it| it.cause == cause);
-            own.for_each(|it| it.headers.within = difference(&it.headers.within, &headers.within));
         }
         let own_header = |it: Header| Some(Header { vrf: own_id(it.vrf)?, ..it });
         let own_scope = |scope: Scope| {
@@ -379,6 +377,22 @@ impl Debts {
             within: own_scope(within),
             except,
         };
+        if lost.swept_ms == self.adopted_ms {
+            // What both have accepted isn't outdated.
+            for Accepted { cause, headers } in &lost.accepted {
+                let Headers { matching, within, except } = own_headers(headers.clone());
+                let own = self
+                    .outdated
+                    .iter_mut()
+                    .filter(|it| it.cause == *cause)
+                    .map(|it| &mut it.headers);
+                let alike = own.filter(|it| it.matching == matching && it.except == except);
+                alike.for_each(|it| it.within = difference(&it.within, &within));
+            }
+        }
+        if is_resynced {
+            self.end_outdated();
+        }
         if lost.swept_ms == self.adopted_ms {
             let accepted = lost.accepted.into_iter();
             self.accepted
@@ -397,6 +411,50 @@ impl Debts {
             self.denied.extend(lost.denied.into_iter().map(own_headers));
         }
         self.accepted = tidy(self.accepted.drain(..));
+    }
+
+    /// A lost log's record without its acceptances of these root causes.
+    pub(crate) fn less_acceptances(&self, causes: &BTreeSet<&str>) -> Self {
+        let mut own = self.clone();
+        own.accepted.retain(|it| !causes.contains(it.cause.as_str()));
+        // It may itself have been given up before its resyncs.
+        own.end_outdated();
+        own
+    }
+
+    fn end_outdated(&mut self) {
+        for Accepted { cause, headers } in self.outdated.drain(..) {
+            let own = self.accepted.iter_mut().filter(|it| it.cause == cause);
+            own.for_each(|it| it.headers.within = difference(&it.headers.within, &headers.within));
+        }
+    }
+
+    /// Once an acceptance of the backup has ended, a later one of the same fault is this log's own.
+    pub(crate) fn trim_outdated(&mut self) {
+        self.outdated.retain(|it| !it.headers.within.ranges().is_empty());
+        for Accepted { cause, headers } in &mut self.outdated {
+            let own = self.accepted.iter().filter(|it| it.cause == *cause);
+            headers.within =
+                intersection(&headers.within, &union(own.map(|it| &it.headers.within)));
+        }
+    }
+
+    /// Whether a sweep has read this step, and it is neither the backup's nor a first resync.
+    pub(crate) fn is_a_change_since_the_restore(&self, step: Position) -> bool {
+        let is_new =
+            |it: &SinceRestore| it.kept_through < step && !it.first_resyncs.contains(&step);
+        step <= self.swept && self.since_restore.as_ref().is_some_and(is_new)
+    }
+
+    pub(crate) fn swept_ms(&self) -> u64 {
+        self.swept_ms
+    }
+
+    /// What is owed and not retired, with the name of its VRF.
+    pub(crate) fn due(&self) -> impl Iterator<Item = (&Name, Prefix, &Moment)> {
+        let due = self.owed.iter().filter(|it| it.retired_by.is_empty());
+        let parts = due.flat_map(|it| it.parts.iter().map(move |part| (part, &it.since)));
+        parts.filter_map(|(part, since)| Some((self.vrfs.get(part.vrf.index())?, part.dst, since)))
     }
 
     /// Whether the fault was expected for this header.

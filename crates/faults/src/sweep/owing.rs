@@ -200,8 +200,7 @@ impl Account {
             self.withdraw(occasion, &expected, route);
             self.follow_loopbacks(occasion, &expected.whole, route);
         }
-        let is_a_first_resync =
-            self.notes(occasion).is_some_and(|it| it.note_resyncs(occasion.step));
+        let is_a_first_resync = self.notes(occasion).is_some_and(|it| it.note_resyncs(occasion));
         if is_a_first_resync
             && (occasion.may_have_lost || routes.iter().any(|it| occasion.loses(it)))
         {

@@ -252,6 +252,26 @@ fn a_drill_posts_nothing_even_under_the_real_name_and_a_take_over_does() {
 }
 
 #[test]
+fn a_drill_leaves_no_copies_for_a_take_over_and_real_alerts_name_their_cluster() {
+    let mut cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&null("spine2", 1, "10.1.1.9")).exits(1);
+    let name = Config::load(&cluster.folder().join("cluster.toml")).unwrap().cluster;
+    let labels = pager.until("firing", "10.1.1.9")["labels"].clone();
+    back_up(&cluster);
+    let has_copies = |cluster: &mut Cluster| {
+        cluster.run("faults", &[], "");
+        cluster.stop();
+        let folders = ["log1", "log2", "log3"].map(|it| cluster.folder().join(it));
+        let mut files = folders.iter().flat_map(|it| it.read_dir().unwrap());
+        files.any(|it| it.unwrap().file_name().to_string_lossy().starts_with("pages-"))
+    };
+    assert!(has_copies(&mut cluster));
+    assert!(!has_copies(&mut restore_elsewhere(&cluster, None, "--drill")));
+    assert_eq!(labels["cluster"], name);
+}
+
+#[test]
 fn a_webhook_with_a_wrong_token_or_an_alertmanager_with_a_wrong_path_shows_before_any_alert() {
     let cluster = Cluster::fabric(&[]);
     for (path, status) in [("hook", "401 Unauthorized"), ("typo/api/v2/alerts", "404 Not Found")] {

@@ -218,6 +218,7 @@ impl<'a> Driver<'a> {
             let (own, took) = answer?;
             (swept, self.sweep_took) = (Some(own), took);
         }
+        self.pages.lock().handle_log(ancestry(serving.node));
         for (lost, giver) in pager.lost.lock().drain(..) {
             let mut pages = self.pages.lock();
             match lost {

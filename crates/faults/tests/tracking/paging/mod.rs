@@ -5,6 +5,7 @@ mod backlog;
 mod bounds;
 mod cases;
 mod claims;
+mod copies;
 mod denies;
 mod excuses;
 mod flaps;

@@ -32,7 +32,7 @@ enum Event {
 }
 use Event::*;
 
-fn resync(scene: &mut Scene, keeps_it: bool) {
+pub fn resync(scene: &mut Scene, keeps_it: bool) {
     let (ledger, mut ops) = (scene.world.ledger(), vec![Op::Clear]);
     let tor2 = scene.world.oracle.network().switch_id("tor2").unwrap();
     for rules in ledger.tables(&Scope::everything(), ledger.head().position).unwrap() {
