@@ -62,7 +62,10 @@ impl Pages {
             Some(own) => own.fork(&log).is_some(),
             None => log.restores.last().is_some_and(|it| reach.swept_ms < it.unix_s * 1000),
         };
-        self.lineage.known.extend(has_left.then_some(reach));
+        if has_left {
+            self.lineage.known.push(reach);
+            self.lost_expects = Default::default();
+        }
         self.lineage.log = Some(log);
     }
 

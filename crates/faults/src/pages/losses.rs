@@ -45,6 +45,16 @@ pub(super) struct Inherited {
     fork: Option<Position>,
 }
 
+/// What the lost log had accepted. A sweep keeps only what its tables show, and the restored tables
+/// may show such a fault only with a resync.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct LostExpects {
+    accepted: Option<Box<Debts>>,
+    /// The root causes that a first resync has brought, for the next sweep to accept.
+    #[serde(skip)]
+    shown: BTreeSet<String>,
+}
+
 /// By the name of a VRF that is newer than the backup.
 pub(super) type Unplaced = BTreeMap<Name, BTreeSet<Lost>>;
 /// When a prefix was lost, and by which switch.
@@ -123,6 +133,10 @@ impl Pages {
         self.follow_vrfs(network);
         debts.trim_outdated();
         let unexpected = self.unexpected_since_the_restore();
+        let LostExpects { accepted, shown } = &self.lost_expects;
+        let mut accepted = accepted.clone().filter(|_| debts.follows_a_restore());
+        let is_shown = |cause: &str| shown.contains(cause) && !unexpected.contains(cause);
+        accepted.iter().for_each(|it| debts.take_acceptances(it, is_shown));
         let mut sources = Vec::from_iter(&self.inherited);
         sources.sort_by_key(|it| matches!(it.source, Source::Alert { .. }));
         for Inherited { source, is_adopted, fork, .. } in sources {
@@ -131,7 +145,8 @@ impl Pages {
                     debts.adopt_owed(lost, *fork, network)
                 }
                 Source::Record(lost) => {
-                    debts.adopt(lost.less_acceptances(&unexpected), network, is_resynced)
+                    debts.adopt(lost.less_acceptances(&unexpected), network, is_resynced);
+                    accepted = debts.adopted_acceptances(lost).map(Box::new).or(accepted);
                 }
                 Source::Alert { loss, starts_ms } => {
                     let since = crate::moments::before(Position(0), *starts_ms);
@@ -139,6 +154,39 @@ impl Pages {
                 }
             }
         }
+        self.lost_expects = LostExpects { accepted, shown: BTreeSet::new() };
+    }
+
+    /// Drops the samples of what a first resync has brought, and the lost log had accepted. A sweep
+    /// samples again whatever else stands.
+    pub(super) fn less_lost_expects(
+        &mut self,
+        mut samples: Vec<Sample>,
+        ledger: &Ledger,
+        network: &Network,
+    ) -> Vec<Sample> {
+        let Some(lost) = &self.lost_expects.accepted else { return samples };
+        let unexpected = self.unexpected_since_the_restore();
+        let mut shown = Vec::new();
+        samples.retain(|it| {
+            let (cause, opened) = (&it.fault.cause, it.opened.position);
+            let header = it.header().resolve(network);
+            if unexpected.contains(cause.as_str())
+                || !header.is_some_and(|own| lost.accepts(&it.fault, &own))
+            {
+                return true;
+            }
+            if opened > self.debts.swept() {
+                // Only a sweep tells whether a resync is its switch's first.
+                return !step_at(ledger, opened)
+                    .is_ok_and(|it| it.step.changes.iter().any(|it| it.may_skip()));
+            }
+            let is_shown = self.debts.is_a_first_resync(opened);
+            shown.extend(is_shown.then(|| cause.clone()));
+            !is_shown
+        });
+        self.lost_expects.shown.extend(shown);
+        samples
     }
 
     /// The root causes that this log has seen a change open unexpectedly. It knows better than a copy.

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use self::lineage::Lineage;
 pub use self::losses::Loss;
-use self::losses::{Inherited, Unplaced};
+use self::losses::{Inherited, LostExpects, Unplaced};
 use self::outage::Outage;
 pub use self::paging::Paging;
 use self::sample::Sample;
@@ -64,6 +64,7 @@ pub struct Pages {
     /// What parts of the log owed that a restore has lost.
     inherited: Vec<Inherited>,
     unplaced: Unplaced,
+    lost_expects: LostExpects,
     lineage: Lineage,
     /// The destinations that the last sweep gave up on.
     too_complex: Vec<String>,
@@ -255,6 +256,7 @@ impl Pages {
             standing.into_iter().partition(|it| it.is_due(old_ms, &waivers, &network));
         self.samples.extend(waiting);
         self.is_stale |= !firing.is_empty();
+        let firing = self.less_lost_expects(firing, ledger, &network);
         self.fire(firing, conditions.now_ms);
         Ok(())
     }

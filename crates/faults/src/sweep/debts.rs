@@ -446,6 +446,24 @@ impl Debts {
         step <= self.swept && self.since_restore.as_ref().is_some_and(is_new)
     }
 
+    pub(crate) fn is_a_first_resync(&self, step: Position) -> bool {
+        self.since_restore.as_ref().is_some_and(|it| it.first_resyncs.contains(&step))
+    }
+
+    pub(crate) fn follows_a_restore(&self) -> bool {
+        self.since_restore.is_some()
+    }
+
+    /// Just what it accepts and isn't outdated, if this is the newest record that it has adopted.
+    pub(crate) fn adopted_acceptances(&self, lost: &Debts) -> Option<Self> {
+        let accepted = || self.less_acceptances(&BTreeSet::new()).accepted;
+        (lost.swept_ms == self.adopted_ms).then(|| Self { accepted: accepted(), ..Self::default() })
+    }
+
+    pub(crate) fn take_acceptances(&mut self, other: &Debts, of_cause: impl Fn(&str) -> bool) {
+        self.accepted.extend(other.accepted.iter().filter(|it| of_cause(&it.cause)).cloned());
+    }
+
     pub(crate) fn swept_ms(&self) -> u64 {
         self.swept_ms
     }

@@ -426,3 +426,11 @@ fn a_receiver_is_unproved_until_it_takes_a_post_and_a_trial_shows_a_wrong_path()
         (cluster.status()["webhooks"][0]["unproved"] == false).then_some(())
     });
 }
+
+#[test]
+#[needs("promtool")]
+fn the_shipped_rules_page_for_a_dead_cluster_beside_a_live_one() {
+    let cases = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/prometheus/alerts.test.yml");
+    let output = Command::new("promtool").args(["test", "rules", cases]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}

@@ -3,13 +3,13 @@
 
 use hopcheck_cluster::message::{Ancestry, Restore};
 use hopcheck_faults::{Loss, Pages, stored};
-use hopcheck_model::{Edit, VrfId};
+use hopcheck_model::{Change, Edit, VrfId};
 use serde_json::json;
 
 use super::cases::Scene;
 use super::restores::{NEW, deliver};
-use super::resyncs::resync;
-use super::world::{route, unroute};
+use super::resyncs::{resync, tables_of};
+use super::world::{change, route, unroute};
 
 #[derive(Clone, Copy)]
 enum Event {
@@ -142,4 +142,23 @@ fn a_loss_in_a_vrf_that_the_backup_lacks_pages_once_that_is_added_again() {
     assert_eq!(finish(scene), 0);
     scene.world.edit(vec![Edit::AddVrf { id: VrfId(1), name: "newer".into() }], Vec::new());
     assert_eq!(finish(scene), 1);
+}
+
+#[test]
+fn what_was_expected_since_the_backup_does_not_page_when_a_resync_shows_it() {
+    for is_last in [false, true] {
+        let scene = &mut restore(after(&[]), &after(&[Drain]));
+        let mut shown =
+            change(scene.world.oracle.network(), "spine1", vec![route(NEW, "discard".into())]);
+        shown.ops = [tables_of(scene, shown.switch), shown.ops].concat();
+        scene.world.record(Change { resync: true, ..shown }.into());
+        scene.leader.awaits_a_resync = !is_last;
+        for _ in 0..6 {
+            scene.round();
+            assert!(scene.leader.paged.is_empty(), "it was expected");
+        }
+        assert!(scene.leader.pages.paging(&scene.world.ledger().head()).ids().next().is_none());
+        assert_eq!(finish(scene), 0);
+        assert_eq!(play(scene, &[Mend, Break]), 1);
+    }
 }

@@ -90,7 +90,7 @@ pub fn port(name: &str, up: bool) -> Vec<Value> {
     vec![json!({"op": "set_port", "port": name, "up": up})]
 }
 
-fn change(network: &Network, switch: &str, ops: Vec<Value>) -> Change {
+pub fn change(network: &Network, switch: &str, ops: Vec<Value>) -> Change {
     let line = json!({"switch": switch, "ops": ops}).to_string();
     json::parse_proposal(network, line.as_bytes()).unwrap()
 }
