@@ -9,6 +9,7 @@
 
 pub mod earlier;
 mod following;
+mod lineage;
 mod listing;
 mod losses;
 mod outage;
@@ -25,8 +26,9 @@ use hopcheck_ledger::{Base, Error, Head, Ledger};
 use hopcheck_model::{Fault, Footprint, KeyRange, Match, Name, Network, Position, Scope, Waiver};
 use serde::{Deserialize, Serialize};
 
-use self::losses::Inherited;
+use self::lineage::Lineage;
 pub use self::losses::Loss;
+use self::losses::{Inherited, LostExpects, Unplaced};
 use self::outage::Outage;
 pub use self::paging::Paging;
 use self::sample::Sample;
@@ -63,6 +65,9 @@ pub struct Pages {
     weighed: BTreeSet<Name>,
     /// What parts of the log owed that a restore has lost.
     inherited: Vec<Inherited>,
+    unplaced: Unplaced,
+    lost_expects: LostExpects,
+    lineage: Lineage,
     /// The destinations that the last sweep gave up on.
     too_complex: Vec<String>,
     /// When a sweep last found that retention had dropped steps which none had read.
@@ -186,7 +191,7 @@ impl Pages {
             let inherited = Vec::from_iter(own.inherited.iter().map(|it| it.is_adopted));
             let doubts = (&own.too_complex, own.gap_ms, own.unsure_ms);
             let firing = (Vec::from_iter(samples), Vec::from_iter(outages));
-            (own.base, firing, &own.weighed, inherited, doubts, &own.retractions)
+            (own.base, firing, &own.weighed, (inherited, &own.unplaced), doubts, &own.retractions)
         }
         brief(self) != brief(older)
             || self.debts.has_news_for(&older.debts)
@@ -268,6 +273,7 @@ impl Pages {
             standing.into_iter().partition(|it| it.is_due(old_ms, &waivers, &network));
         self.samples.extend(waiting);
         self.is_stale |= !firing.is_empty();
+        let firing = self.less_lost_expects(firing, ledger, &network);
         self.fire(firing, conditions.now_ms);
         Ok(())
     }
@@ -304,7 +310,7 @@ impl Pages {
         let restore = conditions.restore.filter(|it| is_recent(it) || !self.inherited.is_empty());
         debts.follow_restore(restore);
         if let Some(setup) = &head.setup {
-            Inherited::add_all(self.inherited.iter(), &mut debts, &setup.network, is_resynced);
+            self.add_inherited(&mut debts, &setup.network, is_resynced);
         }
         debts.trim();
         let granted = conditions.waivers.iter().filter(|it| it.after <= head.stored);
