@@ -6,7 +6,7 @@
 
 **Cause.** Progress was believed once its `seq` was taken, by anyone.
 
-**Fix.** The log keeps each source's first undo that it has yet to count. If the progress that first counts it ends a silence, that silence is a gap. Progress with a lower `seq`, or a report with a higher one, covers it as ever. The gap alone only moved the phantom to the audit that follows an expiry, so reviews also wait two seconds for the report.
+**Fix.** The log keeps each source's first undo that it has yet to count. If the progress that first counts it ends a silence, that silence is a gap. Progress with a lower `seq` covers it as ever. The model tester `time5` showed that a later report, or queued progress, can overtake too, so those count alike (`a_later_report_or_queued_progress…`). The gap alone only moved the phantom to the audit that follows an expiry, so reviews also wait two seconds for the report.
 
 **Weighed.** A wait for the report has no length that is safe by itself. One that comes later still can find that audit done.
 

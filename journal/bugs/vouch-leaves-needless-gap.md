@@ -6,7 +6,7 @@
 
 **Cause.** `vouch` and `retire` stored a gap that nothing shrank.
 
-**Fix.** They store a silence, which counts only from as far as the source's own reports have got. Suspicions wait for it. A resync, or a rule that hides the switch, turns the rest into a gap. A removal still leaves a gap, since a removed switch's reports can't be recorded.
+**Fix.** They store a silence, which counts only from as far as the source's own reports have got. Suspicions wait for it. A resync, or a rule that hides the switch, turns the rest into a gap. At first any sign-off filled it, even one that counted a missing report (the model tester `time5`; `a_retired_sources_sign_off_fills_no_silence…`). A removal still leaves a gap, since a removed switch's reports can't be recorded.
 
 **Tests.** `a_source_can_still_tell_of_the_time_before_it_was_vouched_for_or_retired` and the next in `crates/cluster/tests/fleet/gaps.rs`.
 

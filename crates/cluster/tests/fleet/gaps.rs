@@ -318,3 +318,43 @@ fn a_silent_sources_report_with_a_wrong_date_may_be_from_any_time_in_its_silence
         assert_eq!(scene.told(), "expired unchecked");
     }
 }
+
+#[test]
+fn an_alarm_is_not_firm_for_the_very_packets_of_a_timed_report_that_clashed() {
+    let mut scene = Scene::new();
+    scene.report(scene.dated(0, 1, "right"));
+    scene.report(scene.dated(0, 1, "host"));
+    let ticket = scene.report(scene.dated(1, 1, "left"));
+    let ops = vec![set_route("10.0.6.0/24", "left")];
+    let other = scene.report(Change { ops, ..scene.dated(1, 2, "left") });
+    let results = [ticket, other].map(|it| scene.world.verdict(it).result);
+    assert_eq!(results, [Outcome::Unknown, Outcome::Unsafe]);
+}
+
+#[test]
+fn a_retired_sources_sign_off_fills_no_silence_while_a_report_that_it_counts_is_missing() {
+    let mut scene = Scene::new();
+    let change = scene.unreported(0, 1, "host");
+    scene.report(scene.dated(1, 1, "left"));
+    scene.trust("s0", TrustTerm::Retired);
+    scene.sign_off(0, 1);
+    assert_eq!(scene.told(), "");
+    scene.send(change);
+    assert_eq!(scene.told(), "withdrawn");
+}
+
+#[test]
+fn a_later_report_or_queued_progress_may_overtake_the_one_with_an_undos_seq_too() {
+    for is_progress in [false, true] {
+        let (mut scene, change) = phantom_behind_an_undo(1);
+        let installed_us = change.time_us.unwrap() as u64;
+        let queued = (installed_us - 1_000_000..scene.world.leader.now_us()).step_by(15_000);
+        for time_us in queued.filter(|_| is_progress) {
+            let progress =
+                Progress::new(SwitchId(0), time_us, Seq((time_us >= installed_us).into()));
+            scene.world.leader.handle_gateway(GATEWAY, ToLeader::Progress(vec![progress]));
+        }
+        scene.report(scene.dated(0, 2, "host"));
+        assert_eq!(scene.told(), "expired", "{is_progress}");
+    }
+}

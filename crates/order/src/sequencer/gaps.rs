@@ -3,7 +3,7 @@
 //!
 //! - from its last report until a resync that skips numbers or takes that of a lost report, until a
 //!   report which says that it has lost sight of the switch, or until that is removed;
-//! - from its last report until progress that ends a silence, if that is the first to count an undo's `seq`;
+//! - from its last report until it is first heard to count an undo's `seq`, if it was silent or behind until then;
 //! - from its last report until one that ends a silence, and whose date can't be believed;
 //! - from a report's own time until its stamp, if it had to follow an untimed step or came in one;
 //! - from a [refused](Sequencer::handle_refused) report until its switch has made up for it.
@@ -17,7 +17,7 @@ use crate::coverage::{just_before, resynced_us};
 use crate::review::Gap;
 use crate::sources::Moment;
 use crate::stamper::Report;
-use crate::{Progress, Stamp, Timing};
+use crate::{Stamp, Timing};
 
 /// The reports that may leave one, and have no position yet.
 pub(super) type Openings = BTreeMap<(SwitchId, Seq), Opening>;
@@ -65,6 +65,7 @@ impl<T> Sequencer<T> {
         time_us: i64,
         only_ends_rules: bool,
     ) -> Moment {
+        self.note_counted(switch, Seq(seq.0 - 1));
         let received = self.holds.received(switch);
         let since_us = self.sources.undated_since_us(switch, time_us).filter(|_| seq > received);
         if let Some(since_us) = since_us
@@ -128,11 +129,11 @@ impl<T> Sequencer<T> {
     }
 
     /// A source that was silent may be counting a report of its own, under the `seq` that an undo has taken.
-    pub(super) fn note_progress(&mut self, Progress { switch, time_us, last_seq, .. }: Progress) {
+    pub(super) fn note_counted(&mut self, switch: SwitchId, last_seq: Seq) {
         if last_seq <= self.holds.placed(switch)
             && self.coverage.take_undo(switch, last_seq)
             && let known_us = self.heard_until_us(switch)
-            && let until_us = time_us.min(self.present_us())
+            && let until_us = self.present_us()
             && until_us > known_us + self.settings.unwrap_or_default().patience_us()
         {
             self.foresee_refusal(switch, known_us);

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Change, Position, SwitchId};
+use hopcheck_model::{Change, Footprint, KeyRange, Position, Scope, SwitchId};
 
 use super::Sequencer;
 use crate::coverage::just_before;
 use crate::review::Gap;
 use crate::{Coverage, GapPage, Reached};
 
+/// Past this many ranges, a switch's clashes count as being for all destinations.
+const MOST_RANGES: usize = 256;
 const STORE_EVERY_US: u64 = 250_000;
 /// How far progress may be ahead of a report that it counts.
 const OVERTAKING_US: u64 = 2_000_000;
@@ -17,6 +19,9 @@ const OVERTAKING_US: u64 = 2_000_000;
 pub(super) struct Seen {
     /// The reports with used `seq`s that may yet be refused: how many, and their first and last times.
     repeats: BTreeMap<SwitchId, (usize, Option<[i64; 2]>)>,
+    /// The destinations of those that are timed, and of the ones that have clashed and are still owed.
+    repeated: BTreeMap<SwitchId, Vec<KeyRange>>,
+    clashed: BTreeMap<SwitchId, Scope>,
     /// When this leader last refused a timed report of a switch that still owes one.
     refused_at_us: BTreeMap<SwitchId, u64>,
     /// Earlier leaders did so before this time.
@@ -89,7 +94,10 @@ impl<T> Sequencer<T> {
             self.add_gap_past_clock_error(Gap { switch, known_us, until_us });
             match next_us {
                 Some(time_us) => self.coverage.add_refusal(switch, time_us),
-                None => _ = self.seen.refused_at_us.remove(&switch),
+                None => {
+                    self.seen.refused_at_us.remove(&switch);
+                    self.seen.clashed.remove(&switch);
+                }
             }
         }
     }
@@ -108,6 +116,14 @@ impl<T> Sequencer<T> {
 
     /// The caller is finding out whether a report with a used `seq` is a copy, or is to be refused.
     pub fn begin_repeat(&mut self, change: &Change) {
+        let ranges = self.seen.repeated.entry(change.switch).or_default();
+        match Footprint::of(&change.ops) {
+            _ if change.time_us.is_none() => {}
+            Footprint::Routes(routes) if ranges.len() + routes.len() <= MOST_RANGES => {
+                ranges.extend(routes.iter().map(|it| KeyRange::of(it.0, it.1)));
+            }
+            _ => *ranges = vec![KeyRange::ALL],
+        }
         let (count, times_us) = self.seen.repeats.entry(change.switch).or_default();
         let all = times_us.iter().flatten().copied().chain(change.time_us);
         (*count, *times_us) = (*count + 1, all.clone().min().zip(all.max()).map(Into::into));
@@ -117,6 +133,28 @@ impl<T> Sequencer<T> {
         let (count, times_us) = self.seen.repeats.remove(&switch).expect("it was begun");
         self.seen.repeats.extend((count > 1).then_some((switch, (count - 1, times_us))));
         self.note_refused(switch, times_us.filter(|_| is_refused));
+        if is_refused && self.coverage.refused_us().contains_key(&switch) {
+            let clashed = self.seen.clashed.entry(switch).or_default();
+            *clashed =
+                clashed.ranges().iter().chain(&self.seen.repeated[&switch]).copied().collect();
+            if clashed.ranges().len() > MOST_RANGES {
+                *clashed = Scope::everything();
+            }
+        }
+        if count == 1 {
+            self.seen.repeated.remove(&switch);
+        }
+    }
+
+    /// The switches that have told of a change to these packets which the log lacks, since it clashed. For
+    /// those packets they are behind with their timed reports.
+    pub(crate) fn clashes_on(
+        &self,
+        footprint: &Footprint,
+    ) -> impl Iterator<Item = (SwitchId, u64)> {
+        let touches =
+            |it: &Gap| self.seen.clashed.get(&it.switch).is_some_and(|it| footprint.touches(it));
+        self.late_refusals().filter(touches).map(|it| (it.switch, it.known_us))
     }
 
     /// The spans in which refused reports that are still owed were on their way. Their switches were

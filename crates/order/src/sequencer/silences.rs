@@ -39,7 +39,8 @@ impl<T> Sequencer<T> {
 
     /// The time up to which all of a source's changes have positions, whoever vouches for it.
     pub(super) fn heard_until_us(&self, switch: SwitchId) -> u64 {
-        let left_us = if self.sources.roster.has_signed_off(switch) { u64::MAX } else { 0 };
+        let has_left = self.sources.roster.has_told_all(switch, self.holds.received(switch));
+        let left_us = if has_left { u64::MAX } else { 0 };
         let reported_us = self.sources.reported_until_us(switch).unwrap_or(left_us);
         let held_us = || Some(self.holds.queue(switch).next()?.moment?.time_us);
         let first_us = self.timed.first_us(switch).or_else(held_us).map(|it| it.saturating_sub(1));
