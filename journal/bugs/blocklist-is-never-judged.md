@@ -11,6 +11,6 @@ is sorted by signature once it has been scanned often.
 
 **Test.** `a_long_blocklist_is_judged`, in `crates/compare/tests/bulk.rs`.
 
-**Still open.** It takes 27 s of processor time in a debug build. `Gates::new` (`core/src/sweep/gates.rs`) still goes through all of the step's filters for each suspect, and no budget counts that.
+**Still open.** It takes 16 s of processor time in a release build. `Gates::new` (`core/src/sweep/gates.rs`) still goes through all of the step's filters for each suspect, and no budget counts that.
 
 **Cost.** 16 bytes a filter in such a row.
