@@ -9,17 +9,17 @@ use hopcheck_order::review::{Found, Review};
 
 use crate::budget::Budget;
 use crate::doubts::{Doubts, earlier_times, is_by_stale_switch};
-use crate::history::Past;
+use crate::history::{Past, Record};
 use crate::reach;
 use crate::replay::{Order, Replay};
 use crate::window::Window;
 
 /// Does the upcoming step, and says what it causes within the scope, unless that is nothing or no
-/// news. `known` is its judgement there, and `verdict` that on its own cut, if they are at hand.
+/// news. `known` is its judgement there, and `record` has that on its own cut, if they are at hand.
 pub(crate) fn judge(
     replay: &mut Replay,
     scope: &Scope,
-    (known, verdict): (Option<&Judgement>, Option<&Judgement>),
+    (known, record): (Option<&Judgement>, Option<&Record>),
     budget: &mut Budget,
 ) -> Vec<Found> {
     let (index, order, review) = (replay.next, replay.order, replay.review);
@@ -37,7 +37,7 @@ pub(crate) fn judge(
     let mut open = std::mem::take(&mut judgement.violations);
     open.retain(|witness| !is_told(own, witness, review, engine.network()));
     let mut is_crowded =
-        order == Order::Time && is_unprovable(own.position, &judgement, verdict, review);
+        order == Order::Time && is_unprovable(own.position, &judgement, record, review);
     if open.is_empty() {
         let nothing = Found::new(own.position, Judgement::default());
         return Vec::from_iter(is_crowded.then_some(Found { is_crowded, ..nothing }));
@@ -135,16 +135,19 @@ pub(crate) fn settle_expected(
 fn is_unprovable(
     step: Position,
     judgement: &Judgement,
-    verdict: Option<&Judgement>,
+    record: Option<&Record>,
     review: &Review,
 ) -> bool {
+    let verdict = record.and_then(|it| it.alarm.as_deref());
     let is_news = |witness: &Violation| {
         let mut suspected = verdict.into_iter().flat_map(|it| &it.suspected);
         !review.has_told(step, witness) && suspected.all(|it| it.topic() != witness.topic())
     };
     match judgement.doubt {
         Some(Reason::Unmodelled) => {
-            review.suspects(step) || judgement.suspected.iter().any(is_news)
+            record.is_some_and(|it| it.was_safe)
+                || review.suspects(step)
+                || judgement.suspected.iter().any(is_news)
         }
         doubt => doubt == Some(Reason::TooComplex),
     }

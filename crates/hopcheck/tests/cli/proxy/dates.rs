@@ -56,3 +56,27 @@ fn a_report_that_arrives_late_has_the_time_of_its_write() {
     let report = all.rfind(|it| it["ops"][0]["action"]["ports"][0] == "up2").unwrap();
     assert!(report["time_us"].as_i64().is_some_and(|it| it < written_us + 500_000), "{report}");
 }
+
+#[test]
+fn a_safe_change_that_may_have_ended_a_loop_before_a_slow_answer_is_unchecked() {
+    let (lab, controller) = lab("");
+    let reroute = |device, port| controller.codes(device, &[(Modify, route(RACK2, port))]);
+    assert_eq!([reroute(TOR1, "up2"), reroute(SPINE1, "t1")], [[Code::Ok]; 2]);
+    lab.agrees();
+    let before = lab.cluster.run("cut", &[], "").json()[0]["seqs"]["spine1"].as_u64();
+    std::thread::scope(|scope| {
+        let stall = lab.switches.stall_answers(TOR1);
+        scope.spawn(|| reroute(TOR1, "up1"));
+        eventually("it loops", || stall.has_caught_one().then_some(()));
+        assert_eq!(reroute(SPINE1, "t2"), [Code::Ok]);
+        eventually("the repair has a verdict", || {
+            let is_it = |it: &Value| it["switch"] == "spine1" && it["seq"].as_u64() > before;
+            watched(&lab).into_iter().find(is_it)
+        });
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    });
+    eventually("watch says so", || {
+        let is_it = |it: &Value| it["switch"] == "spine1" && it["seq"].as_u64() > before;
+        watched(&lab).into_iter().find(|it| is_it(it) && it["unchecked"] == true)
+    });
+}
