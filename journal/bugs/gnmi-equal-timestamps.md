@@ -10,4 +10,4 @@
 
 **Test.** `two_states_of_a_route_may_have_one_timestamp` in `crates/hopcheck/tests/cli/proxy`.
 
-**Cost.** A switch that replaces an entry by a deletion and an update in two notifications is taken at its word.
+**Cost.** A deletion and then an update are two states only if their timestamp is a multiple of 10 ms. At first they always were, which the model tester `time5` showed to be a false alarm (`a_deletion_and_an_update_at_one_instant_are_one_change`).

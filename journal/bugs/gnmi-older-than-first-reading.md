@@ -6,8 +6,9 @@
 
 **Cause.** The first reading was applied as it came, and its timestamps were forgotten.
 
-**Fix.** It is held and ordered like any notification, and the resync waits for `gnmi_delay_ms` after `sync_response`. An older notification does not end the subscription: a busy switch that stamps its first reading with the time of collection always has some.
+**Fix.** Such a notification makes the proxy subscribe afresh, since only another reading tells which of the two is right. That isn't done twice in a row, or a busy switch would never be read, so the second subscription can still meet this.
+We first put the reading in the order of timestamps too, and resynced `gnmi_delay_ms` later. The model tester `time5` showed that this hid loops in that time, and kept an old route where a switch stamps its reading as it sends it.
 
-**Test.** `an_older_notification_does_not_overwrite_the_first_reading` in `crates/hopcheck/tests/cli/proxy`.
+**Test.** `an_older_notification_does_not_overwrite_the_first_reading`, and the two others about the first reading, in `crates/hopcheck/tests/cli/proxy`.
 
-**Cost.** Each subscription takes `gnmi_delay_ms` longer to be trusted.
+**Cost.** A busy switch is read twice at a start.

@@ -36,12 +36,9 @@ type Change = (i64, Vec<Op>);
 /// What one subscription has told.
 struct Told {
     aft: Aft,
-    /// When the first reading ended.
-    synced_at: Option<Instant>,
-    /// Nothing older than the first reading is still to come. Until then that is held like any notification.
-    is_read: bool,
-    /// The latest timestamp since the first reading, whose own may be those of its collection.
-    newest_ns: Option<i64>,
+    is_synced: bool,
+    /// The first reading's latest timestamp. `None` if no later notification is held against that.
+    read_ns: Option<i64>,
     /// Some of the switch's states weren't reported, so the record needs a resync.
     has_gap: bool,
     held: Held,
@@ -51,11 +48,13 @@ struct Told {
 
 impl Collector {
     pub async fn follow(self) {
-        let record = &self.record;
+        let (record, mut is_afresh) = (&self.record, false);
         loop {
             drop(record.settle().await);
             record.set_horizon(Instant::now() - self.config.gnmi_delay(), None);
-            let Err(failure) = self.subscribe().await else { continue };
+            let ended = self.subscribe(is_afresh).await;
+            is_afresh = ended.is_ok();
+            let Err(failure) = ended else { continue };
             record.note_doubt();
             if record.settle().await.is_ok()
                 && let Some(reading) = record.begin_reading()
@@ -73,7 +72,10 @@ impl Collector {
 
     /// It ends well only to begin afresh, when an edit has altered what the switch's entries mean, or
     /// a notification has come too late to be put in order.
-    async fn subscribe(&self) -> Result<(), Status> {
+    ///
+    /// One that is older than the first reading may be outdated by it or not, depending on when the switch
+    /// stamps that. Another reading tells. A busy switch always has some, so then they count as news.
+    async fn subscribe(&self, is_afresh: bool) -> Result<(), Status> {
         let (record, delay) = (&self.record, self.config.gnmi_delay());
         let (vrfs, ports) = (self.config.vrfs.clone(), self.ports.clone());
         let names = Names { network: record.cluster.network(), vrfs, ports };
@@ -84,9 +86,8 @@ impl Collector {
         }?;
         let mut told = Told {
             aft,
-            synced_at: None,
-            is_read: false,
-            newest_ns: None,
+            is_synced: false,
+            read_ns: (!is_afresh).then_some(i64::MIN),
             has_gap: true,
             held: Held::default(),
             is_behind: false,
@@ -141,14 +142,6 @@ impl Collector {
 
     async fn report(&self, told: &mut Told) -> Result<(), Status> {
         let (record, delay) = (&self.record, self.config.gnmi_delay());
-        if !told.is_read {
-            told.is_read = told.synced_at.is_some_and(|it| it.elapsed() >= delay);
-            if !told.is_read {
-                return told.apply_held(delay);
-            }
-            told.apply_held(Duration::ZERO)?;
-            told.held = Held::after(told.newest_ns);
-        }
         told.held.release(Instant::now(), delay);
         while let Some(changes) = told.next_changes()? {
             if !record.can_report() {
@@ -160,7 +153,7 @@ impl Collector {
             }
         }
         told.has_gap |= record.needs_reading();
-        if told.has_gap {
+        if told.is_synced && told.has_gap {
             self.resync(told).await?;
         }
         Ok(())
@@ -173,7 +166,7 @@ impl Collector {
         }
         let Some(reading) = record.begin_reading() else { return Ok(()) };
         // It counts from now, so it has all that has come.
-        told.apply_held(Duration::ZERO)?;
+        told.apply_held()?;
         told.aft.take_change();
         record.finish_reading(reading, &told.aft.names.network, told.aft.rules().iter(), false);
         told.has_gap = false;
@@ -191,16 +184,17 @@ fn is_about_a_path(refusal: &Status) -> bool {
 impl Told {
     /// Says whether it has come in time.
     fn handle(&mut self, response: SubscribeResponse, delay: Duration) -> Result<bool, Status> {
-        if response.sync_response {
-            self.synced_at.get_or_insert_with(Instant::now);
+        if response.sync_response && !std::mem::replace(&mut self.is_synced, true) {
+            self.held = Held::after(self.read_ns);
         }
         let Some(notification) = response.update else { return Ok(true) };
-        if self.synced_at.is_some() {
-            let timestamp = Duration::from_nanos(notification.timestamp_ns.max(0) as u64);
-            self.is_behind = SystemTime::UNIX_EPOCH + timestamp + delay < SystemTime::now();
-            self.newest_ns = self.newest_ns.max(Some(notification.timestamp_ns));
+        if !self.is_synced {
+            self.read_ns = self.read_ns.map(|it| it.max(notification.timestamp_ns));
+            return self.apply(notification).map(|()| true);
         }
-        Ok(self.held.push(notification, Instant::now()) || !self.is_read)
+        let timestamp = Duration::from_nanos(notification.timestamp_ns.max(0) as u64);
+        self.is_behind = SystemTime::UNIX_EPOCH + timestamp + delay < SystemTime::now();
+        Ok(self.held.push(notification, Instant::now()))
     }
 
     /// The way to the switch's next state that can be put in order, with the times. A route counts from
@@ -225,9 +219,9 @@ impl Told {
         Ok(Some([(first_ns / 1000, unfinished), (last_ns / 1000, self.aft.take_change())]))
     }
 
-    /// Applies those that have been held for so long, with no report.
-    fn apply_held(&mut self, delay: Duration) -> Result<(), Status> {
-        self.held.release(Instant::now(), delay);
+    /// Applies all that are held, with no report.
+    fn apply_held(&mut self) -> Result<(), Status> {
+        self.held.release(Instant::now(), Duration::ZERO);
         while let Some(notification) = self.held.pop_released() {
             self.apply(notification)?;
         }

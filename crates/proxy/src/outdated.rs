@@ -58,6 +58,16 @@ async fn status(cluster: &Cluster) -> anyhow::Result<Status> {
     Ok(serde_json::from_str(&cluster.persist(async || cluster.client.status().await).await?)?)
 }
 
+/// No record that was made after this time has been lost.
+pub async fn log_began_us(cluster: &Cluster) -> anyhow::Result<i64> {
+    let Status { founded_us, restores, .. } = status(cluster).await?;
+    Ok(restores
+        .iter()
+        .map(|it| (it.unix_s + 1) * 1_000_000)
+        .fold(founded_us, u64::max)
+        .try_into()?)
+}
+
 impl<'a> Lookout<'a> {
     /// Call this before any record is sent, so that it knows which log they go to.
     pub async fn new(

@@ -224,6 +224,11 @@ impl Record {
         self.state.lock().is_outdated
     }
 
+    /// The id of the rule which says that nothing is known of the switch.
+    pub fn unmodelled_by(&self) -> Option<&'static str> {
+        self.state.lock().unmodelled
+    }
+
     pub fn last_seq(&self) -> Seq {
         self.state.lock().last_seq
     }

@@ -7,6 +7,9 @@ use std::collections::BTreeMap;
 
 use crate::gnmi::{Edit, Notification};
 
+/// A timestamp that is no multiple of this comes from a fine clock.
+const COARSE_NS: i64 = 10_000_000;
+
 /// The paths that one state's notifications have written, with their values. `None` is a deletion.
 #[derive(Default)]
 pub struct Written(BTreeMap<Vec<String>, Option<String>>);
@@ -23,7 +26,10 @@ impl Written {
             (Vec::from_iter(steps.flatten()), value)
         }));
         let fits = !edits.iter().any(|(path, value)| self.contradicts(path, value));
-        if fits {
+        // At one instant, a deletion and then an update are a replacement.
+        let may_be_replaced =
+            notification.updates.is_empty() && notification.timestamp_ns % COARSE_NS != 0;
+        if fits && !may_be_replaced {
             self.0.extend(edits);
         }
         fits

@@ -52,6 +52,7 @@ impl Switch {
             let has_worked = is_settled
                 && self.turn().await.read_again().await.is_ok()
                 && self.record.is_accepted().await;
+            self.note_if_recorded().await;
             if has_worked {
                 let compare_after = COMPARE_EVERY.mul_f64(rand::random_range(0.5..1.0));
                 drop(timeout(compare_after, self.record.reading_needed()).await);

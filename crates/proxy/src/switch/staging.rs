@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Switch;
 use crate::config::Config;
+use crate::outdated::log_began_us;
 use crate::record::Record;
 
 /// The id of such a switch's unmodelled rule.
@@ -20,6 +21,9 @@ const SINCE: &str = "since_us ";
 pub struct Staging {
     since_us: i64,
     pub is_staged: bool,
+    /// The record has had it. If that no longer does, another proxy has seen the commit.
+    #[serde(default)]
+    was_recorded: bool,
 }
 
 impl Staging {
@@ -37,7 +41,7 @@ impl Staging {
 
     fn of_rule(why: &str) -> Self {
         let since_us = why.rsplit_once(SINCE).and_then(|it| it.1.parse().ok());
-        Self { since_us: since_us.unwrap_or(0), is_staged: true }
+        Self { since_us: since_us.unwrap_or(0), is_staged: true, was_recorded: false }
     }
 }
 
@@ -49,8 +53,11 @@ impl Switch {
             Seq(0) => None,
             _ => cluster.why_unmodelled(switch, STAGED).await?.as_deref().map(Staging::of_rule),
         };
-        let latest =
-            *self.recalled.get_or_init(|| recorded.max(self.first_noted).unwrap_or_default());
+        let noted = match self.first_noted {
+            Some(it) if it.was_recorded && log_began_us(cluster).await? < it.since_us => None,
+            noted => noted,
+        };
+        let latest = *self.recalled.get_or_init(|| recorded.max(noted).unwrap_or_default());
         self.staging.send_modify(|it| _ = it.get_or_insert(latest));
         Ok(())
     }
@@ -59,13 +66,32 @@ impl Switch {
         self.staging.borrow().is_some_and(|it| it.is_staged)
     }
 
+    pub(super) async fn note_if_recorded(&self) {
+        let unrecorded = self.staging.borrow().filter(|it| it.is_staged && !it.was_recorded);
+        if let Some(staging) = unrecorded
+            && self.record.unmodelled_by() == Some(STAGED)
+            && self.record.is_accepted().await
+        {
+            let _turn = self.turn().await;
+            if *self.staging.borrow() == unrecorded {
+                let recorded = Staging { was_recorded: true, ..staging };
+                self.note_staging(recorded).await;
+                self.staging.send_replace(Some(recorded));
+            }
+        }
+    }
+
     /// Returns what takes that back.
     pub(super) async fn set_staged(&self, is_staged: bool) -> impl Future<Output = ()> {
         let (known, noted) =
             (*self.staging.borrow(), Staging::noted(&self.shared.config, &self.record.switch));
         if known.is_none_or(|it| it.is_staged != is_staged) {
             let earliest_us = known.max(noted).map_or(0, |it| it.since_us.saturating_add(1));
-            let new = Staging { since_us: hopcheck_api::unix_us().max(earliest_us), is_staged };
+            let new = Staging {
+                since_us: hopcheck_api::unix_us().max(earliest_us),
+                is_staged,
+                was_recorded: false,
+            };
             self.note_staging(new).await;
             self.staging.send_replace(Some(new));
         }

@@ -195,6 +195,22 @@ fn a_pipeline_that_is_committed_in_an_outage_does_not_stay_staged() {
 }
 
 #[test]
+fn an_old_note_does_not_outlast_a_commit_through_another_proxy() {
+    let (mut lab, controller) = lab_with_one_uplink("");
+    controller.send_pipeline(TOR1, PipelineAction::VerifyAndSave).unwrap();
+    let note = lab.cluster.dir.path().join("proxy.data/tor1.pipeline");
+    eventually("the proxy knows that it is recorded", || {
+        std::fs::read_to_string(&note).ok().filter(|it| !it.contains("false"))
+    });
+    lab.start_proxy("late_write_ms = 0\ndata = 'standby'");
+    lab.controller(11).send_pipeline(TOR1, PipelineAction::Commit).unwrap();
+    lab.agrees_on(TOR1, "its new tables", |it| it.unmodelled.is_empty() && it.routes.is_empty());
+    lab.start_proxy("late_write_ms = 0");
+    lab.controller(12).insert(TOR1, [route(RACK2, "drop")]);
+    lab.agrees_on(TOR1, "a new route", |it| it.routes.len() == 1);
+}
+
+#[test]
 fn enforcing_does_not_keep_a_saved_pipeline_from_being_committed() {
     let (mut lab, controller) = lab_with_one_uplink("");
     controller.send_pipeline(TOR1, PipelineAction::VerifyAndSave).unwrap();

@@ -257,3 +257,38 @@ fn anothers_report_is_taken_back_while_an_earlier_gated_change_still_has_time() 
     });
     assert!(has("tor1", "10.1.1.0/25"));
 }
+
+#[test]
+fn changes_just_after_the_first_reading_are_not_merged_into_it() {
+    let fabric = Fabric::starting_with(|tor1| {
+        let first = route("10.1.1.0/24", 0);
+        tor1.publish_after_first_reading(first.clone());
+        tor1.publish_after_first_reading(after(&first, 400, route("10.1.1.0/24", 2)));
+    });
+    eventually("both states are reported", || {
+        (super::changes_after(&fabric.cluster, "tor1", 2).len() == 2).then_some(())
+    });
+}
+
+#[test]
+fn a_change_counts_although_the_first_reading_was_stamped_after_it() {
+    let newer = route(RACK2, 0);
+    let fabric = Fabric::starting_with(|tor1| {
+        tor1.publish(newer.clone());
+        tor1.publish_after_first_reading(newer);
+    });
+    let flags = ["--from", "tor1", "--dst", "10.1.2.9"];
+    eventually("it is recorded", || {
+        fabric.cluster.run("trace", &flags, "").stdout.contains("spine1").then_some(())
+    });
+}
+
+#[test]
+fn a_deletion_and_an_update_at_one_instant_are_one_change() {
+    let fabric = Fabric::new();
+    let mut new = route(RACK2, 0);
+    new.timestamp_ns |= 1;
+    fabric.tor1.publish(Notification { updates: Vec::new(), ..new.clone() });
+    fabric.tor1.publish(new);
+    assert_eq!(fabric.verdicts(3), ["tor1 3 safe"]);
+}
