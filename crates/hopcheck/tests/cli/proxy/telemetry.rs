@@ -261,9 +261,9 @@ fn anothers_report_is_taken_back_while_an_earlier_gated_change_still_has_time() 
 #[test]
 fn changes_just_after_the_first_reading_are_not_merged_into_it() {
     let fabric = Fabric::starting_with(|tor1| {
-        let first = route("10.1.1.0/24", 0);
+        let first = route(RACK2, 0);
         tor1.publish_after_first_reading(first.clone());
-        tor1.publish_after_first_reading(after(&first, 400, route("10.1.1.0/24", 2)));
+        tor1.publish_after_first_reading(after(&first, 400, route(RACK2, 1)));
     });
     eventually("both states are reported", || {
         (super::changes_after(&fabric.cluster, "tor1", 2).len() == 2).then_some(())
