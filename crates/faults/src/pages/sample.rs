@@ -317,7 +317,7 @@ impl Pages {
         let others = doubtful.flat_map(|it| listed_headers(&it.fault.witness, &network));
         let headers = standing.iter().map(|it| it.1).chain(others).collect();
         let (mut engine, _) = engine_for(ledger, now, headers)?;
-        let (unmodelled, mut named) = (UnmodelledRoutes::of(&engine), Vec::new());
+        let (mut unmodelled, mut named) = (UnmodelledRoutes::of(&engine), Vec::new());
         for (mut sample, header) in standing {
             sample.weigh(&mut engine, self.debts.owed_since(&header).is_some(), &network);
             if self.name(&mut sample, &header, &mut engine) {

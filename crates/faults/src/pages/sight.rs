@@ -1,5 +1,6 @@
 //! Holds back the pages that rest on what isn't known of a switch. That switch has an alert of its own.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -55,7 +56,11 @@ impl Blindness {
 }
 
 /// The unmodelled rules that may stand for routes, by switch.
-pub(super) struct UnmodelledRoutes(BTreeMap<Name, Vec<Arc<Unmodelled>>>);
+pub(super) struct UnmodelledRoutes {
+    rules: BTreeMap<Name, Vec<Arc<Unmodelled>>>,
+    /// Whether each has no routes at all, once that has been read.
+    blank: BTreeMap<Name, bool>,
+}
 
 impl UnmodelledRoutes {
     pub fn of(engine: &Engine) -> Self {
@@ -69,20 +74,20 @@ impl UnmodelledRoutes {
                     .push(rule.clone());
             }
         });
-        Self(all)
+        Self { rules: all, blank: BTreeMap::new() }
     }
 
     /// Whether a switch on the sample's paths only seems to lack a route: a rule has taken the place of
     /// that route, or of all the switch's tables.
     pub fn explain(
-        &self,
+        &mut self,
         sample: &Sample,
         header: &Header,
         ledger: &Ledger,
     ) -> Result<bool, Error> {
         let own = Match::route(header.vrf, Prefix::host(header.family, header.dst));
         for hop in sample.fault.witness.hops() {
-            let rules = self.0.get(&hop.switch).into_iter().flatten();
+            let rules = self.rules.get(&hop.switch).into_iter().flatten();
             for rule in rules.filter(|it| it.matching.covers(&own)) {
                 let is_missing = match (&rule.hook, rule.matching.dst.and_then(|it| it.as_prefix()))
                 {
@@ -90,7 +95,12 @@ impl UnmodelledRoutes {
                         hop.rule.is_none()
                             || hop.route().is_some_and(|it| it != dst && it.covers(dst))
                     }
-                    (None, None) => hop.rule.is_none() && is_blank(&hop.switch, ledger)?,
+                    (None, None) if hop.rule.is_none() => {
+                        match self.blank.entry(hop.switch.clone()) {
+                            Entry::Occupied(it) => *it.get(),
+                            Entry::Vacant(it) => *it.insert(is_blank(&hop.switch, ledger)?),
+                        }
+                    }
                     _ => false,
                 };
                 if is_missing {

@@ -45,7 +45,7 @@ struct Nomination {
 }
 
 impl Said {
-    /// For a caller that has no engine to ask.
+    /// For a caller that has no engine to ask, or no visits left.
     pub fn nothing() -> Self {
         let lost = Bounded { unknown: Scope::everything(), ..Bounded::default() };
         Self { lost, ..Self::default() }
@@ -157,6 +157,11 @@ impl Nominations {
 
 impl Nomination {
     fn apply(self, engine: &mut Engine, step: &Step, failing: &Scope, visits: &mut usize) -> Said {
+        let is_asked = self.is_suspect && !failing.ranges().is_empty();
+        if *visits == 0 && (is_asked || self.ended.keys().any(|&it| engine.has_filters(it))) {
+            engine.apply(step);
+            return Said::nothing();
+        }
         let (mut said, mut delivered, mut unknown) = (Said::default(), Vec::new(), Vec::new());
         for (switch, ranges) in self.ended {
             let claimed = Scope::from_iter(ranges);
