@@ -303,3 +303,11 @@ fn every_unexpected_outage_pages_and_nothing_else_does() {
 fn known_issue_an_expected_break_for_one_port_is_silent_after_three_overlapping_outages() {
     check(147).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "is silent")]
+fn known_issue_a_translated_address_pages_beside_overlapping_faults() {
+    for seed in [566, 696, 877, 955] {
+        check(seed).unwrap();
+    }
+}
