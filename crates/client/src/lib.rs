@@ -22,6 +22,7 @@ mod target;
 
 use std::sync::Arc;
 
+pub use alter::MeantLog;
 pub use clock::{ClockOffset, ClusterClock};
 pub use error::Error;
 pub use gateways::Stub;

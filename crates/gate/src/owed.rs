@@ -62,10 +62,9 @@ impl Owed {
         Self { seq: Some(seq), is_gap: false, fingerprint, after: seq, arrived_us, arrival: 0 }
     }
 
-    /// Stands for no report: the inverse with this `seq` has taken back what made the switch known.
-    /// It has `seq` 0, as no report's does.
-    pub fn undone_cure(inverse: Seq, now_us: u64) -> Self {
-        Self { seq: Some(Seq(0)), ..Self::opaque(inverse, now_us) }
+    /// Stands for no report, and so has `seq` 0.
+    pub fn resync_after(seq: Seq, now_us: u64) -> Self {
+        Self { seq: Some(Seq(0)), ..Self::opaque(seq, now_us) }
     }
 
     pub fn is_a_report(&self) -> bool {

@@ -106,7 +106,8 @@ impl Spot {
             }
             (BlindCause::Held, Some(seq)) => format!("its report with seq {seq} is held"),
             (BlindCause::Clash, Some(hopcheck_model::Seq(0))) => {
-                "the change that ended its last blind spot was undone; it needs a resync".into()
+                "the change that ended its last blind spot was undone, or one was installed after it had \
+                 left the record; it needs a resync".into()
             }
             (BlindCause::Clash, Some(seq)) => format!(
                 "its report with seq {seq} clashed with another, or came ahead of one that did; it \

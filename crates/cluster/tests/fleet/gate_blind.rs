@@ -100,7 +100,7 @@ fn a_gated_change_does_not_stand_for_the_report_that_a_held_one_waits_for() {
 }
 
 /// Of switch 1, with its tables in the base.
-fn resync(seq: u64) -> Change {
+pub fn resync(seq: u64) -> Change {
     let ops = [Op::Clear].into_iter().chain(Ring::new(0).base.swap_remove(1).ops).collect();
     Change { resync: true, ops, ..empty(1, seq, &[]) }
 }

@@ -81,3 +81,18 @@ fn an_overdue_change_outlasts_its_step_but_not_its_place_in_the_pages() {
         blobs.remove("gate.installs.0");
     }
 }
+
+#[test]
+fn a_change_that_is_waited_for_outlasts_its_step_too() {
+    let mut table = InstallTable::default();
+    let id = gate(&mut table, 1, 0..1);
+    table.wait_for(id);
+    let logged = Checkpoint::take(&mut table, Position(9)).1.into_iter();
+    let blobs = crate::Blobs::from_iter(logged.filter_map(|(name, it)| Some((name, it?))));
+    let memory = crate::Memory::new(&blobs, Position(9), 0);
+    let inherited = super::InheritedInstalls::read(&blobs, &memory, Position(9)).unwrap();
+    let mut table = inherited.rebuild(|_, _| Ok::<_, ()>(false)).unwrap();
+    assert!(table.overdue.is_empty());
+    table.handle_elapsed(INSTALL_WITHIN_US, |_| false);
+    assert_eq!((table.overdue.len(), table.id_of(SwitchId(1), Seq(1))), (1, Some(id)));
+}
