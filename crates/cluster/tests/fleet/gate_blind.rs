@@ -163,6 +163,20 @@ fn a_resync_from_before_a_restore_leaves_its_switch_blind() {
 }
 
 #[test]
+fn so_it_does_if_the_switch_was_blind_before() {
+    let mut world = ring_world();
+    world.restore();
+    world.ticks(300);
+    let old = Change { time_us: Some(world.leader.now_us() as i64), ..resync(1) };
+    world.ticks(300);
+    world.restore();
+    world.submit(old);
+    world.run_until("it is answered", World::is_answered);
+    let spots = world.leader.status().blind_spots;
+    assert!(spots.iter().any(|it| &*it.switch == "s1" && it.cause == BlindCause::Restored));
+}
+
+#[test]
 fn a_vouch_leaves_a_retirement_alone() {
     let mut world = ring_world();
     for term in [TrustTerm::Retired, TrustTerm::Seconds(1), TrustTerm::Withdrawn] {

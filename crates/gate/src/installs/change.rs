@@ -43,6 +43,9 @@ pub struct Facts {
     pub is_rollback: bool,
     /// A rollback has left it some rules. So its own inverse has to take that change back too.
     pub follows_a_rollback: bool,
+    /// A leader of 0.7.0, which notes nothing here, has had it. It is stored apart.
+    #[serde(skip)]
+    pub may_have_been_clear: bool,
 }
 
 /// Why a change's verdict can't be relied on. This is a stored format.
@@ -96,7 +99,7 @@ impl PendingInstall {
 impl Facts {
     /// Whether its sender is known to have had no leave to install it.
     pub fn was_held_back(self) -> bool {
-        self.is_awaited && !self.was_clear
+        self.is_awaited && !self.was_clear && !self.may_have_been_clear
     }
 
     /// Whether the switch may lack the values that its inverse brings back, even if it isn't installed.

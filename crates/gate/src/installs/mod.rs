@@ -34,6 +34,7 @@ use self::stored::Checkpoint;
 pub use self::stored::InheritedInstalls;
 use self::table::Clearance;
 pub use self::table::{INSTALL_WITHIN_US, InstallTable};
+use self::uninstalled::LoggedRetractions;
 pub use self::uninstalled::{Uninstalled, UninstalledChange};
 use crate::{Blob, Blobs, Lookup, Memory, Pending, View};
 
@@ -48,6 +49,7 @@ const LONGEST_TICK_US: u64 = 1_000_000;
 pub struct Installs<T> {
     table: InstallTable,
     overtaking: Overtaking,
+    logged_retractions: LoggedRetractions,
     /// The inverses, about to be placed, whose senders haven't said that nothing was installed.
     pub(crate) unsure_undos: Vec<(SwitchId, Seq)>,
     /// Until it is asked for.
@@ -100,6 +102,7 @@ impl<T> Installs<T> {
         Self {
             table: InstallTable::default(),
             overtaking: Overtaking::default(),
+            logged_retractions: LoggedRetractions::read(blobs, last),
             unsure_undos: Vec::new(),
             backlog: inherited.is_some().then(Vec::new),
             inherited,
@@ -173,6 +176,7 @@ impl<T> Installs<T> {
         }
         self.handle(Event::Placed { position, step, narrowed, is_gated, has_agent, is_unsure });
         self.overtaking.follow(&mut self.table, agents, view);
+        blobs.append(&mut self.logged_retractions.unlogged);
         blobs
     }
 
@@ -241,11 +245,12 @@ impl<T> Installs<T> {
             let askers = self.waiting.remove(&id).into_iter().flatten();
             self.answers.extend(askers.map(|it| (it, answer.clone())));
         }
-        let blobs = if self.is_checkpoint_due(last) {
+        let mut blobs = if self.is_checkpoint_due(last) {
             self.take_checkpoint(last)
         } else {
             stored::take_new_facts(&mut self.table)
         };
+        blobs.append(&mut self.logged_retractions.unlogged);
         let lookup = self.inherited.take().map(Lookup::Installs);
         InstallOutput { blobs, answers: std::mem::take(&mut self.answers), unrecorded, lookup }
     }
@@ -260,6 +265,9 @@ impl<T> Installs<T> {
                     if is_gated { StepKind::Gated } else { self.table.kind_of(&step, is_unsure) };
                 if !is_gated {
                     self.table.note_retraction(position, &step, has_agent);
+                }
+                if self.table.retractions.back().is_some_and(|it| it.0 == position) {
+                    self.logged_retractions.insert(position);
                 }
                 self.table.handle_step(position, &step, narrowed.as_ref(), kind);
             }

@@ -142,10 +142,8 @@ impl InstallTable {
         }
     }
 
-    /// The switch's overdue changes, whose rules a new leader doesn't know.
     fn unread_of(&self, switch: SwitchId) -> impl Iterator<Item = ChangeId> {
-        let all = self.of_switch(switch, 0..=u64::MAX).take_while(|_| !self.overdue.is_empty());
-        all.filter(|&id| self.overdue.get(id).is_some())
+        self.unread.range((switch, ChangeId::MIN)..(switch, ChangeId::MAX)).map(|it| it.1)
     }
 
     /// A step that brings a target, or has a switch followed, entangles the pending changes that write
@@ -260,9 +258,17 @@ impl InstallTable {
             table.writers_of(rule).rev().take_while(move |it| !is_restored(it)).map(|it| it.0)
         };
         let is_whole = report.ops.iter().any(|op| op.written().is_none());
+        let may_be_written = |&id: &ChangeId| {
+            let own = id..ChangeId { index: id.index + 1, ..id };
+            !report.ops.is_empty()
+                && self.changes.last_overlapping(&Footprint::of(&report.ops), own).is_some()
+        };
+        let unread = Vec::from_iter(
+            self.unread_of(report.switch).filter(|it| note.is_none() && may_be_written(it)),
+        );
         let overwritten: BTreeSet<_> = match is_whole {
             true => earlier().collect(),
-            false => writes_of(report).flat_map(overwritten_by).collect(),
+            false => writes_of(report).flat_map(overwritten_by).chain(unread).collect(),
         };
         let values = writes_of(report).take_while(|_| !overwritten.is_empty());
         let values = values.map(|it| (it.rule, it.value)).collect();

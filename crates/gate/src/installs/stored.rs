@@ -23,6 +23,8 @@ use crate::blobs::{self, Blob, Blobs};
 use crate::memory::Memory;
 
 const CHECKPOINT: &str = "gate.installs";
+/// It follows the checkpoint, unless a leader of 0.7.0 took that.
+const KEEPS_FACTS: bool = true;
 const PAGES: &str = "gate.installs.";
 const PAGE_POSITIONS: u64 = 4096;
 const FACTS: &str = "gate.install-facts.";
@@ -31,6 +33,8 @@ const FACTS_A_PAGE: u64 = 128;
 const MOST_STORED_ROUTES: usize = 32;
 /// The same for one in time, of which there are many more.
 const MOST_ROUTES_IN_TIME: usize = 1;
+/// A new leader reads the rules of so many overdue changes, if they have no more than so many each.
+const MOST_READ: usize = 256;
 const ROLLBACKS: &str = "gate.rollbacks.";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -62,8 +66,14 @@ struct StoredFacts {
     overdue: Option<(SwitchId, Seq, Footprint)>,
 }
 
-/// A page of facts goes on with one of these for each change that isn't overdue. Earlier pages end before them.
-type Named = (SwitchId, Seq, Footprint);
+/// The rest of a page of facts. Earlier pages end before it.
+#[derive(Default, Serialize, Deserialize)]
+struct MoreFacts {
+    /// One for each change that isn't overdue.
+    names: Vec<(SwitchId, Seq, Footprint)>,
+    /// Indexes in the page.
+    may_have_been_clear: Vec<usize>,
+}
 
 /// Where the log differs from the table. The sets name pages.
 #[derive(Debug, Default)]
@@ -112,7 +122,7 @@ impl Checkpoint {
         let facts = facts.map(|&page| write_facts(table, page));
         let rollbacks =
             unstored.rollbacks.iter().map(|it| (format!("{ROLLBACKS}{it}").into(), None));
-        let own = blobs::write(CHECKPOINT, &checkpoint);
+        let own = blobs::write(CHECKPOINT, &(checkpoint, KEEPS_FACTS));
         (checkpoint, pages.chain(facts).chain(rollbacks).chain([own]).collect())
     }
 }
@@ -179,11 +189,14 @@ fn write_facts(table: &InstallTable, ChangeId { position, index }: ChangeId) -> 
         overdue: table.overdue.get(id).map(|_| named(id, MOST_STORED_ROUTES)),
     }));
     let name = format!("{FACTS}{}.{index}", position.0);
-    if all.is_empty() { (name.into(), None) } else { blobs::write(&name, &(all, in_time)) }
+    let may_have_been_clear =
+        (0..all.len()).filter(|&it| all[it].facts.may_have_been_clear).collect();
+    let more = MoreFacts { names: in_time, may_have_been_clear };
+    if all.is_empty() { (name.into(), None) } else { blobs::write(&name, &(all, more)) }
 }
 
 /// Those whose names are this and a number, by that number.
-fn numbered(blobs: &Blobs, prefix: &str) -> BTreeMap<u64, Bytes> {
+pub fn numbered(blobs: &Blobs, prefix: &str) -> BTreeMap<u64, Bytes> {
     let number_of = |name: &str| name.strip_prefix(prefix)?.parse().ok();
     blobs.iter().filter_map(|(name, value)| Some((number_of(name)?, value.clone()))).collect()
 }
@@ -194,6 +207,7 @@ pub struct InheritedInstalls {
     checkpoint: Checkpoint,
     pages: BTreeMap<u64, Bytes>,
     facts: Vec<Bytes>,
+    are_facts_kept: bool,
     /// The steps after the checkpoint that were gated.
     gated_since: BTreeSet<Position>,
     /// Some may be of steps that were never committed.
@@ -206,7 +220,8 @@ pub struct InheritedInstalls {
 impl InheritedInstalls {
     /// For a log that ends at `last`. `None` if nothing was pending.
     pub(super) fn read(blobs: &Blobs, memory: &Memory, last: Position) -> Option<Self> {
-        let mut checkpoint = Checkpoint::read(blobs)?;
+        let (mut checkpoint, are_facts_kept): (Checkpoint, _) =
+            blobs::decode_extended(CHECKPOINT, blobs.get(CHECKPOINT)?);
         let (gated_since, are_all) = memory.gated_after(checkpoint.through);
         checkpoint.is_incomplete |= !are_all;
         let [pages, rollbacks] = [PAGES, ROLLBACKS].map(|it| numbered(blobs, it));
@@ -221,6 +236,7 @@ impl InheritedInstalls {
             checkpoint,
             pages,
             facts,
+            are_facts_kept,
             gated_since,
             rollbacks,
             overtaking_told,
@@ -231,14 +247,22 @@ impl InheritedInstalls {
     /// `read` is to show the steps at these positions, and say whether they are all retained.
     pub fn rebuild<E>(
         self,
-        read: impl FnOnce(RangeInclusive<Position>, &mut dyn FnMut(Position, &Step)) -> Result<bool, E>,
+        mut read: impl FnMut(
+            RangeInclusive<Position>,
+            &mut dyn FnMut(Position, &Step),
+        ) -> Result<bool, E>,
     ) -> Result<InstallTable, E> {
         let (mut table, mut stored) = (InstallTable::default(), self.stored());
         let through = self.checkpoint.through;
         let mut in_time = BTreeMap::new();
         let mut named = Vec::new();
         let pages = self.facts.iter().map(|page| {
-            let (all, names) = blobs::decode_extended::<Vec<StoredFacts>, Vec<Named>>(FACTS, page);
+            let (mut all, MoreFacts { names, may_have_been_clear }): (Vec<StoredFacts>, _) =
+                blobs::decode_extended(FACTS, page);
+            for (index, StoredFacts { facts, .. }) in all.iter_mut().enumerate() {
+                facts.may_have_been_clear =
+                    !self.are_facts_kept || may_have_been_clear.contains(&index);
+            }
             let ids = all.iter().filter(|it| it.overdue.is_none());
             named.extend(
                 ids.map(|it| ChangeId { position: it.position, index: it.index }).zip(names),
@@ -254,11 +278,17 @@ impl InheritedInstalls {
             };
             // A leader of 0.7.0 ends a change without touching its facts.
             if stored.remove(&id).is_some() || position > through {
-                table.add_overdue(
-                    id,
-                    footprint,
-                    PendingInstall { facts, ..PendingInstall::named(switch, seq) },
-                );
+                let mut known = None;
+                if table.overdue.len() < MOST_READ {
+                    // It can do without, whatever the reason.
+                    _ = read(position..=position, &mut |_, step| {
+                        let own = step.changes.get(index as usize);
+                        known = own.filter(|it| it.ops.len() <= MOST_READ).map(PendingInstall::of);
+                    });
+                }
+                table.unread.extend(known.is_none().then_some((switch, id)));
+                let change = known.unwrap_or(PendingInstall::named(switch, seq));
+                table.add_overdue(id, footprint, PendingInstall { facts, ..change });
             }
         }
         let firsts = [
@@ -280,6 +310,7 @@ impl InheritedInstalls {
                     footprint,
                     PendingInstall { facts, ..PendingInstall::named(switch, seq) },
                 );
+                table.unread.extend(table.id_of(switch, seq).map(|id| (switch, id)));
             }
         };
         let mut replay = |position, step: &Step| {

@@ -47,6 +47,8 @@ pub struct InstallTable {
     pub(super) altered: Vec<ChangeId>,
     /// The timed reports that a new leader has found behind changes which they overlap.
     pub(super) timed: Vec<(TimedReport, Footprint)>,
+    /// Those whose rules a new leader doesn't know.
+    pub(super) unread: BTreeSet<(SwitchId, ChangeId)>,
     /// The pending inverses, by the change that each takes back.
     inverses: BTreeMap<(SwitchId, Seq), ChangeId>,
     /// Changes that were rolled back while their senders had leave to install them.
@@ -216,6 +218,7 @@ impl InstallTable {
         let was_overdue = self.overdue.remove(id).is_some();
         self.ops -= change.writes.len().max(1);
         self.ids.remove(&(change.switch, change.seq));
+        self.unread.remove(&(change.switch, id));
         change.undoes.into_iter().for_each(|it| _ = self.inverses.remove(&(change.switch, it)));
         self.altered.push(id);
         change.writes.iter().for_each(|it| _ = self.writers.remove(&(it.rule, id)));

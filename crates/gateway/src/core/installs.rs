@@ -8,8 +8,6 @@ use hopcheck_api::{Install, InstallResult, InstallState};
 use hopcheck_messages::{InstallAnswer, InstallRequest, InstallStage, Ticket, ToLeader};
 use hopcheck_model::{Seq, limits};
 
-use hopcheck_net::Format;
-
 use super::{CallId, Core};
 
 const MOST_UNANSWERED: usize = 1_000_000;
@@ -59,7 +57,7 @@ impl Core {
     }
 
     pub fn handle_installs(&mut self, call: CallId, installs: Vec<Install>, stage: InstallStage) {
-        if stage == InstallStage::Withheld && !(self.is_linked && self.format >= Format::SECOND) {
+        if stage == InstallStage::Withheld && !self.is_linked {
             return;
         }
         for Install { id, switch, seq } in installs {

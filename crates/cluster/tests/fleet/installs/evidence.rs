@@ -270,3 +270,38 @@ fn a_change_stays_pending_while_another_line_of_its_call_is_held() {
     world.ticks(31 * SECOND);
     assert!(world.leader.status().overdue.iter().all(|it| it.0 != "s0"));
 }
+
+#[test]
+fn a_new_leader_sees_that_a_report_overwrites_an_overdue_change() {
+    for port in ["right", "host"] {
+        let mut world = ring_world();
+        world.pass("s1", A);
+        world.must_be_clear("s1", 1);
+        world.ticks(31 * SECOND);
+        world.replace_leader();
+        world.pass("s2", A);
+        world.report("s1", 2, &[&out_of(A, port)]);
+        world.confirm("s1", 1);
+        let behind = world.wait("s2", 1);
+        assert_eq!(
+            world.told(behind),
+            gate_again("s1 seq 1, which a report has since overwritten")
+        );
+        assert_eq!(world.blind().is_empty(), port == "host");
+    }
+}
+
+#[test]
+fn a_new_leader_knows_which_steps_took_back_what_was_never_installed() {
+    let mut world = ring_world();
+    world.pass("s0", A);
+    world.must_be_clear("s0", 1);
+    world.take_back("s0", 1);
+    world.replace_leader_after(0);
+    assert_eq!(world.leader.retractions(), [Position(2)]);
+    world.ticks(SECOND);
+    world.leader.uninstalled(Position(2), Position(2)).unwrap();
+    world.ticks(SECOND);
+    world.replace_leader_after(0);
+    assert_eq!(world.leader.retractions(), []);
+}
