@@ -145,7 +145,8 @@ def test_the_commands_use_no_seq_from_before_a_restore(tmp_path: Path) -> None:
         cluster.run("log", "backup", *config, "saved")
     hung = [start(it) for it in commands]
     for it in hung:
-        assert it.stderr and "waiting for the cluster" in it.stderr.readline()
+        assert it.stderr
+        assert "waiting for the cluster" in it.stderr.readline()
     shutil.rmtree(tmp_path / "cluster/log1")
     cluster.run("log", "restore", *config, "--name", "log1", "saved")
     with cluster.running():
