@@ -8,6 +8,8 @@
 
 **Fix.** It is kept only if one of its headers has no finding on the cut, and has one on the cut less the uninstalled steps. If retention has dropped those, it is kept. `faults` leaves such an outage out.
 
+The first fix tried only the witnesses, so a report that mended their half of a prefix ended the page (the model tester `time5`). Up to 256 runs of addresses between routes are now tried too.
+
 **Test.** `crates/faults/tests/tracking/paging/uninstalled.rs`.
 
 **Cost.** While a repair is pending, each sweep sifts the steps since it.

@@ -155,3 +155,10 @@ def test_the_commands_use_no_seq_from_before_a_restore(tmp_path: Path) -> None:
         for command in commands:
             assert "restored" in start([*command, "--lineage", "1-0-1"]).communicate()[1]
         assert subprocess.call([*commands[1], "--lineage", name]) == 0
+
+
+def test_a_list_of_steps_may_take_longer_than_the_deadline_of_each(client: Client) -> None:
+    steps: list[Any] = [{"switch": "tor1", "step": it, "ops": []} for it in range(1, 3001)]
+    # A busy machine may take that long over a single step.
+    tries = (client.submit(steps, if_safe=True, key="k", deadline_ms=500) for _ in range(10))
+    assert any(verdicts[-1].recorded for verdicts in tries)

@@ -183,6 +183,8 @@ class Client:
             and not atomic
             and not any(it.get("seq") or it.get("after") or "step" in it for it in changes)
         )
+        # Each step has the whole deadline, which the gateway keeps.
+        has_steps = not atomic and any("step" in it for it in changes[:1])
         size = _GATED_LINES if is_sliced else max(len(changes), 1)
         verdicts = [] if verdicts is None else verdicts
         reason = "deadline"
@@ -193,7 +195,7 @@ class Client:
                 body = _body(changes[offset : offset + size])
                 own = log or (Log() if is_gated else None)
                 verdicts += self._gateways.fetch(
-                    "POST", path, body, until, lambda it: _verdicts(it, atomic), own
+                    "POST", path, body, until, lambda it: _verdicts(it, atomic), own, has_steps
                 )
                 if own:
                     self._logs.note((it for it in verdicts[offset:] if it.recorded), own)

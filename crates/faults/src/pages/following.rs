@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_cluster::UninstalledChange;
-use hopcheck_ledger::Ledger;
-use hopcheck_model::{Fault, KeyRange, Name, Network, Position, Prefix, Scope};
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{Fault, Header, Key, KeyRange, Name, Network, Position, Prefix, Scope};
 
 use super::listing::Listing;
 use super::outage::Outage;
@@ -19,6 +19,8 @@ use crate::register::{id_of, may_stand_in};
 use crate::replay::{Probe, is_mended_by};
 use crate::sweep::{Lookback, Unseen, intersection, union};
 
+/// Of an alert's destinations, so many runs are tried without a change.
+const MOST_EDGES: usize = 256;
 /// An alert names so many destinations beside its own.
 const MOST_JOINED: usize = 64;
 /// A sweep looks back so many times. Past that, an alert that may have to go on does.
@@ -142,6 +144,26 @@ impl Outage {
         !self.unseen.is_empty()
     }
 
+    /// One for each run of its destinations that routes tell apart, since each may have been mended by itself.
+    fn headers_at_edges(
+        &self,
+        ledger: &Ledger,
+        at: Position,
+        network: &Network,
+    ) -> Result<Vec<Header>, Error> {
+        let Some(own) = self.sample.header().resolve(network) else { return Ok(Vec::new()) };
+        let (scope, mut edges) = (self.watch(network), BTreeSet::new());
+        for rules in ledger.tables(&scope, at)? {
+            rules?.for_each(|_, op| {
+                if let Some((_, dst)) = op.route().filter(|it| it.1.family() == own.family) {
+                    edges.extend([dst.bits(), (dst.bits() | !dst.mask()).wrapping_add(1)]);
+                }
+            });
+        }
+        let headers = edges.into_iter().map(|dst| Header { dst, ..own });
+        Ok(headers.filter(|it| scope.holds(Key::of(it))).take(MOST_EDGES).collect())
+    }
+
     fn is_mended_by(
         &self,
         steps: &BTreeSet<Position>,
@@ -149,7 +171,12 @@ impl Outage {
         network: &Network,
     ) -> bool {
         let witness = self.tracked().fault.witness;
+        if steps.is_empty() {
+            return false;
+        }
+        let Ok(edges) = self.headers_at_edges(ledger, at, network) else { return true };
         let named = listed_headers(&witness, network)
+            .chain(edges)
             .map(|it| Probe { header: it.named(network), ..Probe::of(&witness) });
         let probes =
             Vec::from_iter(named.chain([Probe::of_finding(&witness), self.finding.clone()]));

@@ -127,7 +127,7 @@ fn so_does_an_unannounced_load_whose_client_hung_up_on_a_paused_gateway() {
         let mut client = Stub::new(endpoint.connect().await.unwrap());
         _ = client.clock(hopcheck_api::ClockRequest {}).await;
         cluster.signal("gateway1", Signal::SIGSTOP);
-        let lines = base_for("10.1.0.0/24");
+        let lines = base_for("10.1.0.0/24").repeat(100);
         let blocks = (0..20_000).map(move |index| block(1, index, &lines));
         let call = client.load(tonic::codegen::tokio_stream::iter(blocks));
         tokio::time::timeout(Duration::from_secs(1), call).await.unwrap_err();
