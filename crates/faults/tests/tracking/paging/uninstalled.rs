@@ -138,13 +138,15 @@ fn the_expect_of_a_withdrawal_that_is_called_off_retires_nothing() {
 
 #[test]
 fn a_page_goes_on_while_only_a_pending_repair_has_mended_part_of_its_prefix() {
-    for half in ["10.0.0.0/31", "10.0.0.2/31"] {
+    for left in 0..4 {
         let mut scene = Scene::new(Default::default());
         scene.world.submit("tor1", vec![unroute("10.0.0.0/30")]);
         assert_eq!(scene.settle(), 1);
         scene.lead("tor1", "10.0.0.0/30", &["h"]);
         scene.await_install("10.0.0.0/30");
-        scene.lead("tor1", half, &["h"]);
-        assert_eq!(scene.pages_after_some_rounds(), 1, "{half}");
+        for host in (0..4).filter(|&it| it != left) {
+            scene.lead("tor1", &format!("10.0.0.{host}/32"), &["h"]);
+        }
+        assert_eq!(scene.pages_after_some_rounds(), 1, "{left}");
     }
 }
