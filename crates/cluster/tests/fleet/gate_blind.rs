@@ -100,7 +100,7 @@ fn a_gated_change_does_not_stand_for_the_report_that_a_held_one_waits_for() {
 }
 
 /// Of switch 1, with its tables in the base.
-fn resync(seq: u64) -> Change {
+pub fn resync(seq: u64) -> Change {
     let ops = [Op::Clear].into_iter().chain(Ring::new(0).base.swap_remove(1).ops).collect();
     Change { resync: true, ops, ..empty(1, seq, &[]) }
 }
@@ -160,6 +160,20 @@ fn a_resync_from_before_a_restore_leaves_its_switch_blind() {
             stays_blind
         );
     }
+}
+
+#[test]
+fn so_it_does_if_the_switch_was_blind_before() {
+    let mut world = ring_world();
+    world.restore();
+    world.ticks(300);
+    let old = Change { time_us: Some(world.leader.now_us() as i64), ..resync(1) };
+    world.ticks(300);
+    world.restore();
+    world.submit(old);
+    world.run_until("it is answered", World::is_answered);
+    let spots = world.leader.status().blind_spots;
+    assert!(spots.iter().any(|it| &*it.switch == "s1" && it.cause == BlindCause::Restored));
 }
 
 #[test]
