@@ -138,7 +138,8 @@ fn the_expect_of_a_withdrawal_that_is_called_off_retires_nothing() {
 
 #[test]
 fn a_page_goes_on_while_only_a_pending_repair_has_mended_part_of_its_prefix() {
-    for left in 0..4 {
+    // The first address is a link's, and so no part of the outage.
+    for left in 1..4 {
         let mut scene = Scene::new(Default::default());
         scene.world.submit("tor1", vec![unroute("10.0.0.0/30")]);
         assert_eq!(scene.settle(), 1);
