@@ -157,7 +157,15 @@ fn what_was_expected_since_the_backup_does_not_page_when_a_resync_shows_it() {
             scene.round();
             assert!(scene.leader.paged.is_empty(), "it was expected");
         }
-        assert!(scene.leader.pages.paging(&scene.world.ledger().head()).ids().next().is_none());
+        assert!(
+            scene
+                .leader
+                .pages
+                .paging(&scene.world.ledger().head())
+                .ids(&Default::default())
+                .next()
+                .is_none()
+        );
         assert_eq!(finish(scene), 0);
         assert_eq!(play(scene, &[Mend, Break]), 1);
     }

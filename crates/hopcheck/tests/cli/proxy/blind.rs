@@ -22,7 +22,10 @@ use crate::webhooks::{back_up, restore};
 fn lab_with_one_uplink(settings: &str) -> (Lab, Controller) {
     let (lab, controller) = lab(settings);
     assert_eq!(reroute(&controller, "up1"), Ok(Code::Ok));
-    lab.agrees();
+    // An observing proxy reports a write after it has answered.
+    if settings != ENFORCE {
+        lab.agrees();
+    }
     assert_eq!(firm_result(&lab), "safe");
     (lab, controller)
 }
