@@ -94,9 +94,6 @@ impl BlindSpots {
             !missing.is_nothing()
         });
         if generation > stored {
-            // A resync is held against this time.
-            let known = blind.missing.values_mut().chain(blind.unadded.values_mut());
-            known.for_each(|it| it.since_us = now_us);
             blind.aftermath = Some(Aftermath { slots: 0 });
             blind.has_news = true;
         }
