@@ -2,14 +2,12 @@
 
 use std::io::{self, BufReader, Read};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use nix::unistd::{User, geteuid};
 
-use crate::inputs::{Input, Inputs, Reader, put_this_thread_first, wait_for_any};
+use crate::inputs::{Input, Inputs};
 use crate::process::ProcEntry;
 use crate::socket_owner;
 use crate::vty::Vty;
@@ -59,7 +57,6 @@ impl FpmServer {
 
     /// Serves one zebra at a time, for ever.
     pub fn serve(&self, inputs: &Inputs) {
-        put_this_thread_first();
         let mut last_refused = None;
         for stream in self.listener.incoming().flatten() {
             let owner = socket_owner::of_far_end(&stream);
@@ -79,26 +76,8 @@ impl FpmServer {
     }
 }
 
-/// Notes when nothing waited. A frame that has come in part is still being written then.
-struct WatchedStream<'a>(TcpStream, &'a Inputs);
-
-impl Read for WatchedStream<'_> {
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        self.0.set_nonblocking(true)?;
-        loop {
-            let began = Instant::now();
-            match self.0.read(bytes) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                read => return read,
-            }
-            self.1.note_read_until(Reader::Zebra, Some(began));
-            wait_for_any([self.0.as_fd()]);
-        }
-    }
-}
-
 fn relay(stream: TcpStream, inputs: &Inputs) {
-    let mut stream = BufReader::new(WatchedStream(stream, inputs));
+    let mut stream = BufReader::new(stream);
     let error = loop {
         // Zebra must never wait. It sends everything again when it has reconnected.
         match read_frame(&mut stream).map(|frame| inputs.offer(Input::Zebra(frame))) {
@@ -110,7 +89,6 @@ fn relay(stream: TcpStream, inputs: &Inputs) {
     drop(stream);
     tracing::warn!(%error, "zebra's stream has ended, so the routes are no longer known");
     inputs.send(Input::ZebraGone);
-    inputs.note_read_until(Reader::Zebra, None);
 }
 
 fn read_frame(stream: &mut impl Read) -> io::Result<Vec<u8>> {

@@ -61,9 +61,7 @@ pub async fn propose(
     let mut lower = |router: &Router| {
         let device = router.device()?;
         let (_, around) = neighbours.declare(&device);
-        let mut tables = router.tables(device, around).0;
-        neighbours.close_absent_vrfs(&mut tables);
-        anyhow::Ok(tables)
+        anyhow::Ok(router.tables(device, around).0)
     };
     let now = lower(&router)?;
     let names = dumps.table_names()?;

@@ -1,9 +1,6 @@
 // What the panel shows is named in the page's address, so that it can be reloaded and shared.
 
-import { NoAnswer, sleep } from "./api.js";
 import { clearPanel, onWitnessChosen, showProblem } from "./panel.js";
-
-const RETRY_MS = 2000;
 
 const openers = new Map();
 let [openings, log, onKnown] = [0, null, null];
@@ -64,13 +61,7 @@ export function showAddressed() {
     if (name) await mustBeKept(name, fields);
     if (isWanted()) await openers.get(show)?.(fields, isWanted);
   };
-  const fail = async (error) => {
-    if (!isWanted()) return;
-    showProblem(error);
-    await sleep(RETRY_MS);
-    if (error instanceof NoAnswer) open().catch(fail);
-  };
-  open().catch(fail);
+  open().catch((error) => isWanted() && showProblem(error));
 }
 
 export function show(kind, fields) {

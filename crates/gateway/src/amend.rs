@@ -81,7 +81,11 @@ impl Questions {
             };
             Some(json(&Verdict { switch: Some(switch.clone()), ..verdict }))
         };
-        let request = self.undo_request(undo, request.not_installed).await;
+        let request = if self.must_narrow_undos().await {
+            Request::NarrowUndo(undo)
+        } else {
+            Request::Undo(undo)
+        };
         self.ask(request, move |_, all| all.into_iter().filter_map(&verdict).collect()).await
     }
 

@@ -175,7 +175,6 @@ impl Hopcheck for Service {
 
     async fn submit(&self, request: Request<Streaming<SubmitRequest>>) -> Answer<SubmitResponse> {
         let peer = peer(&request);
-        peer.check_meant_log().await?;
         let requests = peer.upload.clone().by_message(request.into_inner());
         Ok(Response::new(peer.submit(requests).boxed()))
     }

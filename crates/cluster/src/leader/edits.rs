@@ -12,7 +12,7 @@ use super::gating::Reply;
 use super::orders::StepKind;
 use super::recalling::sending_of;
 use super::{Leader, Tag, Taken};
-use crate::message::{EditFile, GateMode, Undo, UndoTerms};
+use crate::message::{EditFile, GateMode, Undo};
 
 #[derive(Clone, Debug)]
 pub enum EditOutcome {
@@ -71,20 +71,20 @@ impl Leader {
     }
 
     pub fn undo(&mut self, undo: Undo) -> Result<PendingEdit, String> {
-        self.undo_on_terms(undo, UndoTerms::not_installed(true))
+        self.undo_with_right(undo, true)
     }
 
-    pub fn undo_on_terms(
+    pub fn undo_with_right(
         &mut self,
         mut undo: Undo,
-        terms: UndoTerms,
+        may_expect_anything: bool,
     ) -> Result<PendingEdit, String> {
         undo.attempt = self.attempt_in_gate(StepKind::Undo, undo.attempt);
         // A copy of an undo that is recorded gets its verdict, whatever an edit has removed since.
         let switch = self.network.past_switch_id(&undo.switch);
         let switch = switch.ok_or_else(|| format!("there is no switch {:?}", undo.switch))?;
         Ok(self.begin_edit(Some(undo.attempt), |gate, id, view| {
-            gate.handle_undo(id, switch, undo, terms, view)
+            gate.handle_undo(id, switch, undo, may_expect_anything, view)
         }))
     }
 

@@ -4,7 +4,6 @@
 mod backlogs;
 mod early_intents;
 mod filters;
-mod gaps;
 mod gate;
 mod gate_backlogs;
 mod gate_blind;

@@ -1,24 +1,22 @@
 //! Sweeps one shard: goes through the steps since the last sweep, and then audits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Edit, Expect, Footprint, KeyRange, Match, Moment, Network, Position, Scope, SwitchId, VrfId,
+    Expect, Footprint, KeyRange, Match, Moment, Network, Position, Scope, SwitchId, VrfId,
 };
 
-use super::acceptance::{Acceptances, Expectation, corners};
+use super::acceptance::{Acceptances, Expectation};
 use super::audits::{self, Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
-use super::debts::{Debts, Demand, Headers, Owed, tidy};
-use super::deliveries::{Nominations, Said};
+use super::debts::{Debts, Headers, Owed, tidy};
 use super::denials::{self, Denials};
 use super::moves::{Moves, Survey, Switches};
 use super::owing::{Account, Occasion};
-use super::ranges::{RangeMap, destinations, difference, intersection, outside, union};
+use super::ranges::{RangeMap, destinations, intersection, outside, union};
 use super::supply::{Source, Supplier, Unsupplied, Window};
-use super::unseen::{self, Unseen};
-use super::{Sweep, Swept, Witnessed, hidden, payment};
+use super::{Sweep, Swept, hidden, payment};
 use crate::moments::moment_of;
 
 /// An audit has one witness for each root cause. If that was expected, the next audit shows
@@ -29,13 +27,7 @@ const MOST_AUDITS: usize = 6;
 #[derive(Default)]
 struct Past {
     account: Account,
-    nominations: Nominations,
-    unseen: Vec<Unseen>,
     denials: Denials,
-    /// Those of the verdicts, and the like for each filter that their steps altered.
-    witnesses: Vec<Witnessed>,
-    /// What each step moved that brought a black hole or a loop.
-    harmed: Vec<Scope>,
     expectations: Vec<Expectation>,
     /// What a switch has come to claim, and what it had claimed before but lost for a while.
     gained: RangeMap<Arc<Moment>>,
@@ -53,7 +45,7 @@ pub(super) async fn sweep(
 ) -> Result<Swept, Unsupplied> {
     let (from, own) = (sweep.debts.swept, Scope::from(source.assignment.range));
     let window = source.window(from, sweep.at, sweep.targets()).await?;
-    let mut past = Past::read(sweep, source, &window, &BTreeMap::new()).await?;
+    let mut past = Past::read(sweep, source, &window).await?;
 
     let mut engine = source.engine(own.clone(), sweep.at, &Window::default()).await?;
     let network = &source.open(own.clone(), sweep.at).await?.network;
@@ -63,63 +55,40 @@ pub(super) async fn sweep(
     source.read(&mut claims).await?;
     let mut claims = claims.finish();
 
-    let nominations = std::mem::take(&mut past.nominations);
-    let said = nominations.ask((sweep, &window), source, (&mut engine, &claims), &scope).await?;
-    if !said.is_empty() {
-        past = Past::read(sweep, source, &window, &said).await?;
-    }
-
     let claimed = union(claims.by_switch.values());
     let (hidden, unused) = std::mem::take(&mut past.account.hidden).close();
     let summaries = unused.values().flatten().map(hidden::route_over);
     let asked = past.account.claims_to_read(summaries, &claimed);
     let all_claimed = union([&claimed, &claimed_in(source, asked, sweep.at).await?]);
     let repaid = past.account.owed_or_repaid(KeyRange::ALL);
-    let given_up = past.account.given_up();
-    past.account.check_conditions(&all_claimed);
-    past.account.settle(&mut engine, &claims);
+    past.account.settle(&claimed, &all_claimed, &scope);
     let gains = past.gains(&claims, &claimed, network);
     let (since_restore, owed) = (past.account.since_restore.take(), past.account.close());
-    // Nothing is due in a removed VRF, and no route to a loopback that is gone, until those are back.
-    let (owed, dormant) = split(&owed, |it| match it.demand {
-        Demand::RouteOn(_) => intersection(&it.scope(), &claimed),
-        Demand::Delivery(_) => intersection(&it.scope(), &scope),
-    });
-    // What its own switch has again but denies stays owed, yet its losses are no longer that step's.
-    let (behind_denies, owed) = split(&owed, |it| {
-        let own = it.switch.as_ref().and_then(|it| claims.by_switch.get(&network.switch_id(it)?));
-        own.map(|own| difference(&intersection(&it.scope(), own), &claims.diverted))
-            .unwrap_or_default()
-    });
     let denied = past
         .denials
         .close(source, (&window, &sweep.debts), (&claims, &claimed), &past.gained)
         .await?;
-    let fenced = behind_denies.iter().filter(|it| it.retired_by.is_empty()).map(Owed::headers);
-    let fenced = Vec::from_iter(fenced.chain(denied.iter().cloned()));
-    claims.fragile_matches.extend(fenced.iter().flat_map(|it| it.matches_in(&scope)));
+    claims.fragile_matches.extend(denied.iter().flat_map(|it| it.matches_in(&scope)));
 
     let (mut accepted, mut suspended) =
         (sweep.debts.accepted.clone(), sweep.debts.suspended.clone());
     let sets = accepted.iter_mut().map(|it| &mut it.headers);
     for Headers { within, .. } in sets.chain(suspended.iter_mut().map(|it| &mut it.headers)) {
-        *within = intersection(within, &own);
+        *within = intersection(within, &scope);
     }
     let lapsed = sweep.debts.lapsed.iter().filter_map(|it| it.within(&scope));
     let old = (tidy(accepted), suspended, lapsed.collect());
     past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
     let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_empty()).map(Owed::scope));
     let wanted =
-        union(unpaid.iter().chain([&claims.fragile]).chain(fenced.iter().map(|it| &it.within)));
+        union(unpaid.iter().chain([&claims.fragile]).chain(denied.iter().map(|it| &it.within)));
     let unwanted = hidden::unwanted(&unused, (&claims, &all_claimed), &wanted, network);
+    let witnesses = Vec::from_iter(sweep.verdicts.witnesses.iter().copied());
     let mut acceptances =
-        Acceptances::new((&window, from), old, past.expectations, &past.witnesses, wanted);
-    acceptances.recall(&sweep.debts, &own);
+        Acceptances::new((&window, from), old, past.expectations, &witnesses, wanted);
     let (rerouted, touched) =
         (past.rerouted.into_iter().collect(), past.touched.into_iter().collect());
     acceptances.update(source, &rerouted, &touched).await?;
-    let retracted = owed.iter().filter(|it| sweep.retractions.contains(&it.since.position));
-    acceptances.end_provisional(&claimed, &union(&Vec::from_iter(retracted.map(Owed::scope))));
     let excused = acceptances.review_lapses(sweep, source).await?;
 
     let mut audits_left = MOST_AUDITS;
@@ -129,9 +98,7 @@ pub(super) async fn sweep(
             scope: &scope,
             claims: &claims,
             owed: &owed,
-            fenced: &fenced,
             gains: &gains,
-            harmed: &past.harmed,
             watches: &sweep.watches,
             waivers: &sweep.waivers,
             accepted: &accepted,
@@ -152,22 +119,14 @@ pub(super) async fn sweep(
             false => vec![it],
         }
     });
-    let owed = owed.chain(dormant).chain(behind_denies).collect();
+    let owed = owed.collect();
     // A loop has another cause while it is overlapped.
     acceptances.lapsed.retain(|it| {
         findings.counted.contains(&it.cause) || it.is_overlapped_by(&acceptances.suspended)
     });
-    let [present, removed] = [intersection, difference]
-        .map(|cut| tidy(acceptances.current.iter().map(|it| it.cut(|own| cut(own, &scope)))));
-    let accepted =
-        tidy(audits::lasting(&mut engine, present, &findings.counted).into_iter().chain(removed));
-    let mut provisional = tidy(acceptances.provisional);
-    provisional.retain(|it| accepted.binary_search_by(|own| own.cause.cmp(&it.cause)).is_ok());
+    let accepted = audits::lasting(&mut engine, acceptances.current, &findings.counted);
     let losing = denials::losing(findings.standing.iter().chain(&findings.waived), network);
     let losing = intersection(&losing, &scope);
-    // A witness that is left out may have shown a mistake inside an expected fault.
-    let is_unsure = sweep.verdicts.is_cut_short && !accepted.is_empty()
-        || said.values().any(|it| !it.lost.unknown.ranges().is_empty());
     let vrfs = (0..network.vrf_slots() as u32).map(|it| network.vrf_name(VrfId(it)).clone());
     Ok(Swept {
         debts: Debts {
@@ -177,13 +136,9 @@ pub(super) async fn sweep(
             vrfs: vrfs.collect(),
             owed,
             repaid,
-            given_up,
-            unseen: past.unseen,
             hidden,
             unused,
             accepted,
-            provisional,
-            strays: acceptances.strays.into_iter().collect(),
             suspended: acceptances.suspended,
             lapsed: acceptances.lapsed,
             denied: denials::within(denied, &losing),
@@ -199,20 +154,7 @@ pub(super) async fn sweep(
         broken: Vec::new(),
         too_complex: findings.too_complex.into_iter().collect(),
         has_gap: sweep.has_gap,
-        is_unsure,
-        grown: findings.grown,
     })
-}
-
-/// Cuts each debt into a part, and the rest.
-fn split(all: &[Owed], part_of: impl Fn(&Owed) -> Scope) -> (Vec<Owed>, Vec<Owed>) {
-    let (mut parts, mut rest) = (Vec::new(), Vec::new());
-    for owed in all {
-        let part = part_of(owed);
-        parts.extend(owed.within(&part));
-        rest.extend(owed.within(&difference(&owed.scope(), &part)));
-    }
-    (parts, rest)
 }
 
 /// What any switch claims in a scope, which may lie outside the shard.
@@ -234,15 +176,14 @@ impl Past {
         sweep: &Sweep,
         source: &mut Source<'_, impl Supplier>,
         window: &Window,
-        said: &BTreeMap<Position, Said>,
     ) -> Result<Self, Unsupplied> {
         let (debts, scope) = (&sweep.debts, Scope::from(source.assignment.range));
         let mut past = Past { account: Account::open(debts, &scope), ..Past::default() };
-        (past.denials, past.unseen) = (Denials::after(debts), debts.unseen.clone());
+        past.denials = Denials::after(debts);
         let owed = debts.owed.iter().flat_map(|it| &it.parts);
         owed.for_each(|part| past.interrupted.insert(part.range(), ()));
         let mut switches = switches(sweep, source, window).await?;
-        let (mut retiring, no_news) = (Vec::from_iter(&sweep.retiring), Said::default());
+        let mut retiring = Vec::from_iter(&sweep.retiring);
         past.account.catch_up(&switches.network);
         for placed in window.steps() {
             let (position, step) = (placed.position, &*placed.step);
@@ -256,7 +197,6 @@ impl Past {
                 step,
                 expects: &expects,
                 is_a_retraction: sweep.retractions.contains(&position),
-                said: said.get(&position).unwrap_or(&no_news),
                 may_have_lost: sweep.verdicts.may_have_lost(position),
                 witness: sweep.verdicts.loss_at(position),
                 network: &switches.network,
@@ -268,13 +208,8 @@ impl Past {
             }
             past.denials.note_moves(position, &moves, occasion.network);
             past.note_moves(&occasion.moment, &moves);
-            let is_harmful = sweep.verdicts.is_harmful(position);
-            past.nominations.note((position, step), &moves, is_harmful, occasion.network);
-            past.harmed.extend(is_harmful.then(|| moves.destinations(occasion.network)));
-            sweep.verdicts.shown_at(position).for_each(|it| past.note_witness(it, &moves));
             let is_broad = past.note_footprint(step.footprint());
             past.note_expects(position, &occasion, (&moves, is_broad), &scope);
-            unseen::follow(&mut past.unseen, (position, step), occasion.network);
             switches.declare(step);
         }
         for waiver in retiring.into_iter().filter(|it| it.after <= sweep.at) {
@@ -304,13 +239,6 @@ impl Past {
         }
     }
 
-    /// A verdict shows one header, but each filter of its step may have harmed others.
-    fn note_witness(&mut self, shown: &Witnessed, moves: &Moves) {
-        let others = BTreeSet::from_iter(moves.matches().flat_map(|it| corners(it, &shown.header)));
-        self.witnesses.extend(others.into_iter().map(|header| Witnessed { header, ..*shown }));
-        self.witnesses.push(*shown);
-    }
-
     /// Says whether the step may act beyond the prefixes of its routes.
     fn note_footprint(&mut self, footprint: Footprint) -> bool {
         let Footprint::Routes(routes) = footprint else {
@@ -324,37 +252,27 @@ impl Past {
     fn note_expects(
         &mut self,
         position: Position,
-        &Occasion { expects, network, step, .. }: &Occasion,
+        &Occasion { expects, network, .. }: &Occasion,
         (moves, is_broad): (&Moves, bool),
         scope: &Scope,
     ) {
         if expects.is_empty() {
             return;
         }
-        // A new entry point moves no rule, and has findings for any destination.
-        let adds_entries = |it: &Edit| {
-            matches!(it, Edit::AddSwitch { .. } | Edit::AddEdgePort(..) | Edit::AddVrf { .. })
-        };
-        let routed = match step.edits.iter().any(adds_entries) {
-            true => scope.clone(),
-            false => moves.routes.iter().map(|it| it.range).collect(),
-        };
+        let routed = Scope::from_iter(moves.routes.iter().map(|it| it.range));
+        let filters = moves.filters.iter().flat_map(|it| it.before.iter().chain(&it.after));
         for expect @ Expect { matching, .. } in expects {
             let cut = |matching: Match, to: &Scope| {
                 Headers::new(matching, intersection(&destinations(&matching, network), to))
             };
-            let filtered = moves.matches().filter_map(|it| matching.and(it));
+            let filtered = filters.clone().filter_map(|(filter, _)| matching.and(&filter.matching));
             let moved =
                 [cut(*matching, &routed)].into_iter().chain(filtered.map(|it| cut(it, scope)));
-            let moved =
-                Vec::from_iter(moved.filter(|it| !it.within.ranges().is_empty()).map(Arc::new));
-            let ranges = moved.iter().flat_map(|it| it.within.ranges());
-            let owed = ranges.flat_map(|&it| self.account.due(it)).collect();
+            let moved = moved.filter(|it| !it.within.ranges().is_empty()).map(Arc::new).collect();
             self.expectations.push(Expectation {
                 position,
                 expect: expect.clone(),
                 moved,
-                owed,
                 is_broad,
             });
         }

@@ -28,7 +28,6 @@ mod sonic;
 mod tunnels;
 mod unasked;
 mod unread;
-mod unused;
 mod vendors;
 
 use std::path::Path;

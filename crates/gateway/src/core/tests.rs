@@ -401,7 +401,9 @@ fn a_refusal_waits_for_a_leader_and_names_its_sending_alike_each_time() {
     script.tell(ToGateway::Barrier { ticket, held: Vec::new() });
     let Call { settings, unsent, .. } = &script.core.calls[&call];
     let own = Vec::from_iter(
-        unsent.iter().map(|&it| settings.sending_of(it, &script.core.entry(it).line)),
+        unsent
+            .iter()
+            .map(|&it| settings.sending_of(it, &script.core.entry(it).line, Format::NEWEST)),
     );
     let mut first = None;
     for _leader in 0..2 {

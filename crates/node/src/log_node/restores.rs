@@ -64,11 +64,7 @@ pub fn cluster_named_in(snapshot: &Path) -> Option<String> {
 
 /// A drill must not speak for the cluster that it is a copy of.
 pub fn is_drill(node: &LogNode) -> bool {
-    is_drill_in(&node.ledger.head())
-}
-
-pub fn is_drill_in(head: &Head) -> bool {
-    head.value(DRILL, FORMAT_VERSION).unwrap_or(false)
+    node.ledger.head().value(DRILL, FORMAT_VERSION).unwrap_or(false)
 }
 
 pub fn ancestry(node: &LogNode) -> Ancestry {

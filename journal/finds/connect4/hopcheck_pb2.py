@@ -1,1 +1,0 @@
-../connect1/hopcheck_pb2.py

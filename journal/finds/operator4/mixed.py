@@ -1,1 +1,0 @@
-../disks2/mixed.py

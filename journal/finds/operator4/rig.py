@@ -1,1 +1,0 @@
-../../../../shared/bugs/power/rig.py

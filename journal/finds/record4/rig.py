@@ -1,1 +1,0 @@
-../../../../shared/bugs/record/recorder/rig.py

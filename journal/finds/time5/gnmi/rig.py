@@ -1,1 +1,0 @@
-../../connect1/rig.py

@@ -1,1 +1,0 @@
-../../time3/common.py
