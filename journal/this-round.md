@@ -3,7 +3,55 @@
 The round only fixes bugs, and has four sessions. All helpers and testers are models.
 [finds/open.tsv](finds/open.tsv) lists the open bugs that have scripts, and CI runs them as expected failures. Delete a row when you mend its bug.
 
-## Session 1 of 4 (2027-01-09): done. Session 2 is next
+## Session 2 of 4 (2027-01-09): taken out again. Session 3 is next
+
+**None of this session's fixes is in main.** Main has the code of 7c3bbb71, the last that passed CI. The fixes are on the branch `session-2` (3423aee1), and in main's history: `git revert 40452a04` brings them back, with their journal and the testers' scripts.
+
+They cover most of the pages, alerts after restores, sources' dating, Linux's hidden routes, installs, gaps, the console, three stalls and the spread of panics. Their authors closed 95 of the 97 open scripts. Nobody reran them all on the merged build.
+
+### Why they were taken out
+
+CI never ran to its end. One run of all the Rust tests on the merged code, side by side on very busy cores, had these failures:
+
+1. **The promise check broke `NoneMissed` 17 times (timed faults with no alarm) and `Search` once.** The cause is unknown, and so is whether 7c3bbb71 does the same. It wasn't rerun. The first misses were loops of the ring's timed changes, 47 s into the run. For `Search`, one change had three `unchecked` notices in the history, and the recorded watches had only the last.
+2. `backups_of_earlier_releases_are_restored_whole`: the fix for operator4 6 moved a blind spot's `since_us`. The branch undoes that fix, so the bug is open, its journal file is out of date, and `so_it_does_if_the_switch_was_blind_before` should now fail. Keep the restore's time apart instead.
+3. `installs_take_no_seq…` met the new marks of a late reading. The branch allows for two, which needs a second reader.
+4. The guard of formats met new defaulted or skipped fields. The branch updates its list, which needs a second reader and a run.
+
+Python's tests passed, but for two whose ports clashed, and the open bugs' scripts, which weren't run. The upgrade check wasn't run. An earlier CI run at a load of 500 to 1,000 had twelve failures and a hang, and we stopped it before it printed why.
+
+### Finds
+
+| tester | build | finds | caused by this round's fixes |
+|---|---|---|---|
+| record4 | 7c3bbb71 | 3 | 1 |
+| connect4 | 7c3bbb71 | 7 | 2 |
+| operator4 | 7c3bbb71 | 6, one of them record4's too | 3 |
+| time5 | the branch | 9 | 7, and one made worse |
+| pages5 | the branch | 10, all open | 6 |
+
+The first three testers' 15 bugs are open in main, and its known issues and expected failures don't list them yet. The worst: a false `safe` after verifiers are upgraded before log nodes, wrong `clear`s after a failover or a restore, and hidden Linux routes that pass the gate. They found no lost data.
+
+### What comes next
+
+1. Bring the fixes back, find the cause of failure 1, and settle the other three. Pass CI on a quiet machine before any new work.
+2. Give testers all that came after 48b0e821, which none has tried. K6's test passes without its fix.
+3. Mend pages5's finds. The branch's journal lists the rest, with the altered tests and those never seen to fail.
+
+### What the branch costs
+
+Full-size `bench larkspur --seconds 30 --seed 5101 --recheck 0`, old and new in turn. No answer was wrong or missing. The 57.8 is unexplained.
+
+| p99 in ms | 62fe8025 | 44fcde42 |
+|---|---|---|
+| plain | 8.8, 8.4, 8.4 | 8.9, 8.3, 9.9 |
+| plain, worst second | 11.8, 11.7, 13.2 | 13.3, 12.9, 57.8 |
+| leader killed | 12.2, 11.7, 11.4 | 12.5, 13.1, 11.4 |
+| leader killed, worst second | 186, 185, 184 | 181, 188, 172 |
+
+Verifiers take 2 to 3% more memory, and after the kill the largest log node takes 11% more.
+
+## Session 1 of 4 (2027-01-09)
 
 Mended: lost changes, the engine's false `safe`s, wrong answers of shards, most of the gate's and installs' faults, the cluster's side of time, and most of the proxy's and imports'.
 The changelog has the list. The version is 0.8.0-dev, since a leader knows a mixed cluster by its version strings.
