@@ -3,7 +3,12 @@ groups:
   - name: hopcheck
     rules:
       - alert: HopcheckCannotJudge
-        expr: max by (job) (hopcheck_cluster_ready) == 0 or absent(hopcheck_cluster_ready)
+        # Only a leader has this metric. So a job also counts if it lacks it, and is named so or has had a node within a day.
+        expr: >-
+          max by (job) (hopcheck_cluster_ready) == 0
+          or (max by (job) (max_over_time(hopcheck_ready[1d])) unless max by (job) (hopcheck_cluster_ready)) and on (job) up
+          or max by (job) (up{job=~"hopcheck.*"}) unless max by (job) (hopcheck_cluster_ready)
+          or absent(hopcheck_cluster_ready) unless on () up{job=~"hopcheck.*"}
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -21,6 +26,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a new fault in a change that it had judged safe"
           description: "This is a bug in hopcheck. Its log has the position and the witness. Restart it to clear this alert."
+      - alert: HopcheckPanicked
+        expr: hopcheck_contained_panics > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} met a bug of its own, so a change may be unjudged or a page missing"
+          description: "Its log has the panic. Look for `too_complex` verdicts. Restart it to clear this alert."
       - alert: HopcheckCannotPage
         expr: max by (job) (hopcheck_cluster_failing_webhooks) > 0
         for: 2m

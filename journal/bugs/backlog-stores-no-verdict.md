@@ -22,4 +22,4 @@ more than about a minute while the faults lasted. But `OnlyTime` was broken: a g
 
 That run showed a third cause. After five minutes, restarted verifiers still built their replicas at position 2, and so had 200,000 steps to go through before their
 next kill. The reviewer's floor had never moved. By reading, it waits for the oldest open rewind, which each new leader begins again.
-We didn't get to that, nor to the review's back-off of elections after short terms.
+[That is mended](short-terms-end-no-rewind.md), but the run's rewind window of ten minutes is enough to explain the floor. We didn't get to the review's back-off of elections after short terms.

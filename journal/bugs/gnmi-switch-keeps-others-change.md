@@ -6,9 +6,8 @@
 
 **Cause.** The proxy passed over foreign `seq`s for such a switch, since a controller may gate its changes.
 
-**Fix.** It resyncs once the latest foreign change is 30 s old, and no sender that waited has time left. We tried to take back a report at once, but the history doesn't say whether a change was gated.
-**Left:** a wrong report is trusted for those 30 to 40 s. `Changes` would have to say what is pending.
+**Fix.** It waits once for each foreign change, since only that tells a gated one from a report. A report is taken back at the next comparison, within 10 s. A gated change gets 30 s, or what a sender that waited has left.
 
-**Tests.** `anothers_change_is_taken_back_once_its_time_is_over` in `crates/hopcheck/tests/cli/proxy`.
+**Tests.** `anothers_change_is_taken_back_once_its_time_is_over` and `anothers_report_is_taken_back_while_an_earlier_gated_change_still_has_time` in `crates/hopcheck/tests/cli/proxy`.
 
-**Cost.** None.
+**Cost.** A gated change that such a switch never shows no longer counts as installed after 30 s. It is overdue until the resync, a few seconds later.

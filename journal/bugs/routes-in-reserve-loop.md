@@ -8,8 +8,8 @@
 
 **Fix.** The port of a static route's dead next hop is claimed to be down. A route that hides a different one is claimed as it is.
 
-The third is open. A premise for it would make nearly every shut `unknown`, since a port's own subnet falls to any default route. The right answer needs the flush to be part of the gated change, or a model in which routes fall back. Deleting a route of an earlier table, which uncovers a later table's longer ones, is open too.
+[The third](shut-port-flushes-routes.md) was mended later, and so were [other hidden routes](hidden-route-still-loops.md).
 
-**Tests.** `crates/feeds/tests/feeds/reserves.rs`, with the third as an expected failure.
+**Tests.** `crates/feeds/tests/feeds/reserves.rs`.
 
 **Cost.** Any change by hand of such a route, and a new route inside it, is `unknown`, where only the deletion needs to be: a narrower claim would be a new stored format. The agent of a router with such a route lowers all its routes at each event.

@@ -9,7 +9,6 @@ from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 
-import pytest
 from browser import Page, flapping, idle, seconds_ago
 from conftest import Cluster, call, eventually, route
 
@@ -53,14 +52,7 @@ def answer_with(page: Page, path: str, script: str) -> None:
         }};""")  # noqa: E501
 
 
-@pytest.mark.parametrize(
-    "lines",
-    [
-        "[...lines, {incomplete: true, unaudited: true, audited_at: 1}]",
-        "lines.map((it) => it.cleared ? {...it, cleared: {...it.cleared, unsure: true}} : it)",
-    ],
-)
-def test_a_fault_is_cleared_only_on_a_sure_word(page: Page, client: Client, lines: str) -> None:
+def clear_a_fault(page: Page, client: Client, lines: str) -> None:
     client.submit(flapping(1, 1))
     page.shows("#faults li", "black hole")
     page.click("#faults button")
@@ -68,7 +60,20 @@ def test_a_fault_is_cleared_only_on_a_sure_word(page: Page, client: Client, line
     answer_with(page, "faults", lines)
     client.submit(flapping(2, 1))
     eventually(lambda: "Cleared" in page.facts())
+
+
+def test_a_fault_is_cleared_only_by_a_list_that_lacks_nothing(page: Page, client: Client) -> None:
+    clear_a_fault(page, client, "[...lines, {incomplete: true, unaudited: true, audited_at: 1}]")
     assert page.texts("#witness-title .badge") == ["can't tell"]
+
+
+def test_doubt_about_which_change_cleared_a_fault_is_none_that_it_cleared(
+    page: Page, client: Client
+) -> None:
+    unsure = "lines.map((it) => it.cleared ? {...it, cleared: {...it.cleared, unsure: true}} : it)"
+    clear_a_fault(page, client, unsure)
+    page.shows("#witness-title .badge.good", "cleared")
+    assert "perhaps by spine1" in page.facts()["Cleared"]
 
 
 def test_a_turned_down_change_comes_in_the_feed_and_is_traced_with_its_rules(

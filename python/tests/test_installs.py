@@ -1,13 +1,17 @@
 """`deploy` installs a change only once those that its verdict counts on are installed."""
 
+import json
 import shutil
+import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Cluster, eventually, route
+from conftest import HOPCHECK, PATIENCE_S, Cluster, eventually, route
 
 from hopcheck import Change, Client, Rejected, Verdict
 from hopcheck._gateways import Gateways
@@ -26,7 +30,7 @@ def test_a_deploy_follows_the_fate_of_the_change_before_it(client: Client, drain
         eventually(lambda: client.cut().seqs["spine1"])
         assert client.wait("tor1", 1).state == "clear"
         assert not installed
-        (client.confirm if drains else client.undo)("tor1", 1)
+        (client.confirm if drains else partial(client.undo, not_installed=True))("tor1", 1)
         assert deploy.result().result == ("safe" if drains else "unsafe")
     assert len(installed) == drains
     assert client.wait("spine1", 1).state == "not_pending"
@@ -97,3 +101,64 @@ def test_a_deployed_change_and_an_inverse_belong_to_the_log_that_gave_them(tmp_p
             for switch, seq in [("tor1", 1), ("tor2", 2)]:
                 with pytest.raises(Rejected, match="restored"):
                     client.confirm(switch, seq)
+
+
+@pytest.mark.parametrize("says_so", [True, False])
+def test_an_inverse_is_pending_unless_the_sender_says_that_nothing_was_installed(
+    client: Client, says_so: bool
+) -> None:
+    assert client.submit([DRAIN], if_safe=True)[0].recorded
+    assert client.wait("tor1", 1).state == "clear"
+    client.undo("tor1", 1, not_installed=says_so)
+    assert client.wait("tor1", 2).state == ("not_pending" if says_so else "clear")
+
+
+def test_a_change_does_not_run_out_before_its_sender_has_the_verdict(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """tor1's is in an earlier request than the line that is held, and tor2's in the same."""
+    monkeypatch.setattr("hopcheck._client._GATED_LINES", 2)
+    lines: list[Change] = [{"switch": it, "ops": []} for it in ["tor1", "tor1", "tor2", "spine1"]]
+    fetch, held = Gateways.fetch, b'"spine1", "after": {"tor1": 3}, "ops"'
+
+    def hold(own: Gateways, method: str, path: str, body: bytes | None, *more: Any) -> Any:
+        return fetch(own, method, path, body and body.replace(b'"spine1", "ops"', held), *more)
+
+    monkeypatch.setattr(Gateways, "fetch", hold)
+    with ThreadPoolExecutor() as pool:
+        verdicts = pool.submit(client.submit, lines, if_safe=True)
+        eventually(lambda: client.cut().seqs["tor2"])
+        time.sleep(32)
+        client.submit([{"switch": "tor1", "seq": 3, "ops": []}])
+        assert all(it.recorded for it in verdicts.result())
+    assert [client.wait(it, 1).state for it in ["tor1", "tor2"]] == ["clear", "clear"]
+
+
+def test_the_commands_use_no_seq_from_before_a_restore(tmp_path: Path) -> None:
+    cluster, config = Cluster(tmp_path), ["--config", "cluster/cluster.toml"]
+    server = ["--server", cluster.server]
+    commands = [[HOPCHECK, it, *server, "tor1", "1"] for it in ["wait", "confirm", "undo"]]
+    start = partial(subprocess.Popen, stderr=subprocess.PIPE, text=True)
+    with cluster.running(), Client(cluster.server) as client:
+        cluster.load()
+        client.submit([DRAIN], if_safe=True)
+        cluster.run("log", "backup", *config, "saved")
+    hung = [start(it) for it in commands]
+    for it in hung:
+        assert it.stderr
+        assert "waiting for the cluster" in it.stderr.readline()
+    shutil.rmtree(tmp_path / "cluster/log1")
+    cluster.run("log", "restore", *config, "--name", "log1", "saved")
+    with cluster.running():
+        assert ["restored" in it.communicate(timeout=PATIENCE_S)[1] for it in hung] == [True] * 3
+        name = json.loads(cluster.run("status", *server, "--lineage", "--json"))
+        for command in commands:
+            assert "restored" in start([*command, "--lineage", "1-0-1"]).communicate()[1]
+        assert subprocess.call([*commands[1], "--lineage", name]) == 0
+
+
+def test_a_list_of_steps_may_take_longer_than_the_deadline_of_each(client: Client) -> None:
+    steps: list[Any] = [{"switch": "tor1", "step": it, "ops": []} for it in range(1, 3001)]
+    # A busy machine may take that long over a single step.
+    tries = (client.submit(steps, if_safe=True, key="k", deadline_ms=500) for _ in range(10))
+    assert any(verdicts[-1].recorded for verdicts in tries)

@@ -26,11 +26,12 @@ const REQUIRED: [(&str, &str); 6] = [
     ("nft.json", "nft -j list ruleset"),
 ];
 /// Each with the file in which the kernel lists the tables that are in use.
-const LEGACY_TABLES: [(&str, &str, &str); 3] = [
+const LEGACY_TABLES: [(&str, &str, &str); 2] = [
     ("iptables-legacy.txt", "iptables-legacy-save", "/proc/net/ip_tables_names"),
     ("ip6tables-legacy.txt", "ip6tables-legacy-save", "/proc/net/ip6_tables_names"),
-    ("arptables-legacy.txt", "arptables-legacy-save", "/proc/net/arp_tables_names"),
 ];
+const LEGACY_ARP_TABLES: (&str, &str, &str) =
+    ("arptables-legacy.txt", "arptables-legacy-save", "/proc/net/arp_tables_names");
 const LEGACY_BRIDGE_TABLES: (&str, &str) = ("ebtables-legacy.txt", "ebtables-legacy-save");
 /// These can have no filters.
 const CLASSLESS: [&str; 8] = ["noqueue", "noop", "pfifo_fast", "pfifo", "bfifo", "mq", "fq", "tbf"];
@@ -51,12 +52,13 @@ pub struct Dumps {
 }
 
 impl Dumps {
-    /// Those of which the kernel announces each change.
+    /// Those of which the kernel announces each change, and the legacy iptables, whose changes are noticed as soon.
     pub fn of_announced() -> anyhow::Result<Dumps> {
         let mut dumps = Dumps::default();
         for (name, command) in REQUIRED {
             dumps.texts.push((name, output(command)?));
         }
+        LEGACY_TABLES.into_iter().for_each(|it| dumps.add_legacy_if_listed(it));
         dumps.texts.push(("tc-filters.txt", tc_filters(dumps.text("qdisc.txt"))?));
         if dumps.text("nft.json").contains(r#""rule":"#) {
             let bytecode = output("nft --debug=netlink list ruleset")?;
@@ -93,18 +95,9 @@ impl Dumps {
     pub fn of_unannounced(links: &mut bpf::BpfLinks) -> Dumps {
         let mut dumps = Dumps::default();
         let file = |path| std::fs::read_to_string(path).ok().filter(|it| !it.is_empty());
-        // A list that only root may read could have anything.
-        let lists_some = |path| match std::fs::read_to_string(path) {
-            Ok(tables) => !tables.is_empty(),
-            Err(error) => error.kind() != ErrorKind::NotFound,
-        };
-        let legacy = LEGACY_TABLES.iter().filter(|it| lists_some(it.2)).map(|it| (it.0, it.1));
-        let has_ebtables = file("/proc/modules").is_some_and(|it| it.contains("ebtable_"));
-        for (name, command) in legacy.chain(has_ebtables.then_some(LEGACY_BRIDGE_TABLES)) {
-            match output(command) {
-                Ok(text) => dumps.texts.push((name, text)),
-                Err(error) => dumps.unread.push((command, format!("{error:#}"))),
-            }
+        dumps.add_legacy_if_listed(LEGACY_ARP_TABLES);
+        if file("/proc/modules").is_some_and(|it| it.contains("ebtable_")) {
+            dumps.add_legacy(LEGACY_BRIDGE_TABLES);
         }
         let netfilter = links.netfilter_listing().unwrap_or_else(|why| {
             dumps.unread.push(("BPF on netfilter's hooks", why.into()));
@@ -129,6 +122,24 @@ impl Dumps {
         let mode = file("/proc/sys/net/ipv4/nexthop_compat_mode");
         dumps.hides_next_hops = mode.is_some_and(|it| it.trim() == "0");
         dumps
+    }
+
+    fn add_legacy_if_listed(&mut self, (name, command, list): (&'static str, &'static str, &str)) {
+        // A list that only root may read could have anything.
+        let lists_some = match std::fs::read_to_string(list) {
+            Ok(tables) => !tables.is_empty(),
+            Err(error) => error.kind() != ErrorKind::NotFound,
+        };
+        if lists_some {
+            self.add_legacy((name, command));
+        }
+    }
+
+    fn add_legacy(&mut self, (name, command): (&'static str, &'static str)) {
+        match output(command) {
+            Ok(text) => self.texts.push((name, text)),
+            Err(error) => self.unread.push((command, format!("{error:#}"))),
+        }
     }
 
     pub fn extend(&mut self, other: &Dumps) {

@@ -20,6 +20,7 @@ const DELETE_TC_FILTER: u16 = 45;
 const NEW_NETCONF: u16 = 80;
 const DELETE_NETCONF: u16 = 81;
 const IPV4: u8 = 2;
+const LINK_SCOPE: u8 = 253;
 const UP: u32 = 1;
 /// `IFF_RUNNING`. Without it `ip` says `NO-CARRIER`.
 const CARRIER: u32 = 1 << 6;
@@ -66,6 +67,8 @@ pub struct Reconfiguration {
     pub link: Option<LinkState>,
     /// Names the address, forwarding switch, qdisc or `tc` filter that was set or deleted.
     pub setting: Option<Vec<u8>>,
+    /// IPv6 tells of an address again when it has been checked or renewed.
+    pub may_repeat: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -135,9 +138,12 @@ impl KernelEvent {
                 });
                 (word(4), link, None)
             }
-            // The interface, and the address. IPv6 tells of one again when it has been checked.
+            // The interface, and the address.
             NEW_ADDRESS | DELETE_ADDRESS if payload.first() == Some(&IPV4) => {
                 (word(4), None, part(4..16))
+            }
+            NEW_ADDRESS | DELETE_ADDRESS if payload.get(3) != Some(&LINK_SCOPE) => {
+                (word(4), None, part(4..28))
             }
             NEW_LINK | DELETE_LINK | NEW_ADDRESS | DELETE_ADDRESS => (word(4), None, None),
             // The family, the interface, and the name of the one setting that follows.
@@ -149,6 +155,7 @@ impl KernelEvent {
             }
             _ => (None, None, None),
         };
-        Ok(Some(Self::Reconfigured(Reconfiguration { interface, link, setting })))
+        let may_repeat = message.message_type() == NEW_ADDRESS && payload.first() != Some(&IPV4);
+        Ok(Some(Self::Reconfigured(Reconfiguration { interface, link, setting, may_repeat })))
     }
 }

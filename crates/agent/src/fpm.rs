@@ -2,12 +2,14 @@
 
 use std::io::{self, BufReader, Read};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
+use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use nix::unistd::{User, geteuid};
 
-use crate::inputs::{Input, Inputs};
+use crate::inputs::{Input, Inputs, Reader, put_this_thread_first, wait_for_any};
 use crate::process::ProcEntry;
 use crate::socket_owner;
 use crate::vty::Vty;
@@ -57,6 +59,7 @@ impl FpmServer {
 
     /// Serves one zebra at a time, for ever.
     pub fn serve(&self, inputs: &Inputs) {
+        put_this_thread_first();
         let mut last_refused = None;
         for stream in self.listener.incoming().flatten() {
             let owner = socket_owner::of_far_end(&stream);
@@ -76,8 +79,26 @@ impl FpmServer {
     }
 }
 
+/// Notes when nothing waited. A frame that has come in part is still being written then.
+struct WatchedStream<'a>(TcpStream, &'a Inputs);
+
+impl Read for WatchedStream<'_> {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        self.0.set_nonblocking(true)?;
+        loop {
+            let began = Instant::now();
+            match self.0.read(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                read => return read,
+            }
+            self.1.note_read_until(Reader::Zebra, Some(began));
+            wait_for_any([self.0.as_fd()]);
+        }
+    }
+}
+
 fn relay(stream: TcpStream, inputs: &Inputs) {
-    let mut stream = BufReader::new(stream);
+    let mut stream = BufReader::new(WatchedStream(stream, inputs));
     let error = loop {
         // Zebra must never wait. It sends everything again when it has reconnected.
         match read_frame(&mut stream).map(|frame| inputs.offer(Input::Zebra(frame))) {
@@ -89,6 +110,7 @@ fn relay(stream: TcpStream, inputs: &Inputs) {
     drop(stream);
     tracing::warn!(%error, "zebra's stream has ended, so the routes are no longer known");
     inputs.send(Input::ZebraGone);
+    inputs.note_read_until(Reader::Zebra, None);
 }
 
 fn read_frame(stream: &mut impl Read) -> io::Result<Vec<u8>> {

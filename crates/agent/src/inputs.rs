@@ -1,19 +1,26 @@
 //! The threads that read the router's sockets, and do nothing else.
+//!
+//! No message has a time. So each reader keeps noting when it last found nothing waiting.
 
 use std::collections::BTreeMap;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use hopcheck_client::Span;
 use netlink_sys::Socket;
 use netlink_sys::protocols::{NETLINK_NETFILTER, NETLINK_ROUTE, NETLINK_XFRM};
+use nix::poll::{PollFd, PollFlags, poll};
+use parking_lot::Mutex;
 
 use crate::dumps::Dumps;
 use crate::gateways::{Forget, Gateways, Poll};
+use crate::legacy::LegacyTables;
 use crate::neighbours::{NeighbourNews, Neighbours};
 use crate::observer::Observations;
-use crate::{bpf, fpm, netlink};
+use crate::{bpf, fpm, kernel, netlink};
 
 /// The kernel's multicast groups for links, `tc`, addresses, rules, forwarding, routes and next hops.
 const ROUTING_GROUPS: [u32; 11] = [1, 4, 5, 9, 8, 19, 24, 25, 7, 11, 32];
@@ -26,6 +33,8 @@ const POLL_REST: u32 = 10;
 /// Past this many, the kernel's socket fills and says so, and zebra is made to connect again.
 const MOST_QUEUED: usize = 1 << 18;
 
+/// How often a reader makes sure that nothing waits.
+const LOOK_EVERY_MS: u8 = 10;
 /// A receipt can be dropped like any message.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 
@@ -41,6 +50,12 @@ pub enum Input {
     /// What the kernel announces no change of is now so.
     Polled(Dumps),
     Gateways(Gateways),
+    /// A router advertisement has come.
+    Advertisement,
+    /// What follows may have happened at any time since then, and in any order, until the readers have caught up.
+    Undated {
+        since: Instant,
+    },
     /// The kernel has dropped messages.
     Lost,
     /// Nothing is known to have happened.
@@ -54,7 +69,19 @@ pub enum Input {
 pub type Timed = (Instant, Input);
 
 #[derive(Clone)]
-pub struct Inputs(mpsc::SyncSender<Timed>);
+pub struct Inputs {
+    sender: mpsc::SyncSender<Timed>,
+    read_until: ReadUntil,
+}
+
+#[derive(Clone, Copy)]
+pub enum Reader {
+    Kernel,
+    Zebra,
+}
+
+#[derive(Clone, Default)]
+struct ReadUntil(Arc<Mutex<[Option<Instant>; 2]>>);
 
 /// The observer's end.
 pub struct InputQueue {
@@ -62,6 +89,7 @@ pub struct InputQueue {
     /// Each with its protocol.
     sockets: Vec<(Arc<Socket>, isize)>,
     last_receipt: u32,
+    read_until: ReadUntil,
     /// To the thread that polls the neighbours.
     pub forget: mpsc::Sender<Forget>,
 }
@@ -69,6 +97,11 @@ pub struct InputQueue {
 impl InputQueue {
     pub fn next(&self, patience: Duration) -> Result<Timed, RecvTimeoutError> {
         self.receiver.recv_timeout(patience)
+    }
+
+    /// All that was announced before this moment has been queued.
+    pub fn read_until(&self) -> Instant {
+        self.read_until.earliest()
     }
 
     /// Returns what is waiting, which includes all that the kernel has announced until now.
@@ -103,13 +136,17 @@ impl Inputs {
     ) -> anyhow::Result<(Inputs, InputQueue, Dumps)> {
         const DENIED: &str = "can't follow the kernel; run with CAP_NET_ADMIN";
         let (sender, receiver) = mpsc::sync_channel(MOST_QUEUED);
-        let inputs = Inputs(sender);
+        let read_until = ReadUntil::default();
+        let inputs = Inputs { sender, read_until: read_until.clone() };
         let (forget, forgotten) = mpsc::channel();
-        let mut queue = InputQueue { receiver, sockets: Vec::new(), last_receipt: 0, forget };
+        let mut queue =
+            InputQueue { receiver, sockets: Vec::new(), last_receipt: 0, read_until, forget };
+        let mut followed = Vec::<kernel::Followed>::new();
         let mut follow = |protocol, groups: &[u32], meaning| {
             let socket = Arc::new(netlink::subscribe(protocol, groups).context(DENIED)?);
             queue.sockets.push((socket.clone(), protocol));
-            inputs.follow(socket, meaning);
+            socket.set_non_blocking(true)?;
+            followed.push((socket, meaning));
             anyhow::Ok(())
         };
         follow(NETLINK_ROUTE, &ROUTING_GROUPS, |bytes| Some(Input::Kernel(bytes)))?;
@@ -121,6 +158,8 @@ impl Inputs {
                 netlink::changes_a_policy(&bytes).then_some(Input::Changed)
             })?;
         }
+        let (legacy, own) = (LegacyTables::new(), inputs.clone());
+        std::thread::spawn(move || kernel::follow(&followed, legacy, &own));
         if let Some(settings) = fpm {
             let (server, inputs) = (fpm::FpmServer::bind(settings)?, inputs.clone());
             std::thread::spawn(move || server.serve(&inputs));
@@ -134,30 +173,16 @@ impl Inputs {
         Ok((inputs, queue, polled))
     }
 
-    fn follow(&self, socket: Arc<Socket>, meaning: fn(Vec<u8>) -> Option<Input>) {
-        let inputs = self.clone();
-        std::thread::spawn(move || {
-            loop {
-                let Ok((bytes, _)) = socket.recv_from_full() else {
-                    // The kernel tells of a loss ahead of older messages, and goes on dropping new
-                    // ones until those have been read.
-                    netlink::discard_backlog(&socket);
-                    inputs.send(Input::Lost);
-                    continue;
-                };
-                let input = netlink::receipt(&bytes).map(Input::Receipt).or_else(|| meaning(bytes));
-                input.into_iter().for_each(|it| inputs.send(it));
-            }
-        });
-    }
-
     fn poll(&self, mut last: Dumps, mut links: bpf::BpfLinks) {
-        let inputs = self.clone();
+        let (inputs, mut advertised) = (self.clone(), advertisements());
         std::thread::spawn(move || {
             loop {
                 let began = Instant::now();
                 let dumps = Dumps::of_unannounced(&mut links);
                 let took = began.elapsed();
+                if std::mem::replace(&mut advertised, advertisements()) != advertised {
+                    inputs.send(Input::Advertisement);
+                }
                 if !dumps.has_the_rules_of(&last) {
                     last = dumps.clone();
                     inputs.send(Input::Polled(dumps));
@@ -184,14 +209,53 @@ impl Inputs {
         });
     }
 
+    /// The reader has passed on all that came before this moment. With `None` it has nothing to read.
+    pub fn note_read_until(&self, reader: Reader, until: Option<Instant>) {
+        self.read_until.0.lock()[reader as usize] = until;
+    }
+
     /// Waits for room.
     pub fn send(&self, input: Input) {
         // The observer lives as long as the process.
-        drop(self.0.send((Instant::now(), input)));
+        self.dated(input).for_each(|it| drop(self.sender.send(it)));
     }
 
     /// Says whether there was room.
     pub fn offer(&self, input: Input) -> bool {
-        self.0.try_send((Instant::now(), input)).is_ok()
+        self.dated(input).all(|it| self.sender.try_send(it).is_ok())
     }
+
+    /// After a pause any thread may wake first, so each looks whether a reader is behind.
+    fn dated(&self, input: Input) -> impl Iterator<Item = Timed> {
+        let span = Span::until_now(self.read_until.earliest());
+        let undated = span.is_vague().then_some(Input::Undated { since: span.since });
+        undated.into_iter().chain([input]).map(move |it| (span.until, it))
+    }
+}
+
+impl ReadUntil {
+    fn earliest(&self) -> Instant {
+        self.0.lock().iter().flatten().min().copied().unwrap_or_else(Instant::now)
+    }
+}
+
+/// Or until it is time to look again.
+pub fn wait_for_any<'a>(sockets: impl IntoIterator<Item = BorrowedFd<'a>>) {
+    let readable = sockets.into_iter().map(|it| PollFd::new(it, PollFlags::POLLIN));
+    _ = poll(&mut Vec::from_iter(readable), LOOK_EVERY_MS);
+}
+
+/// How many router advertisements the kernel has had.
+fn advertisements() -> Option<u64> {
+    let counters = std::fs::read_to_string("/proc/net/snmp6").ok()?;
+    let count = counters.lines().find_map(|it| it.strip_prefix("Icmp6InRouterAdvertisements"))?;
+    count.trim().parse().ok()
+}
+
+/// A reader's delays are errors in its times, and it does little else. This takes `CAP_SYS_NICE`.
+pub fn put_this_thread_first() {
+    const NICENESS: i32 = -15;
+    // SAFETY: it touches no memory.
+    #[expect(unsafe_code, reason = "nix has no wrapper for this call")]
+    let _ = unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, NICENESS) };
 }

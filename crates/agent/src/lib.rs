@@ -12,7 +12,10 @@ mod events;
 mod fpm;
 mod gateways;
 mod inputs;
+mod ipv6_dumps;
+mod kernel;
 mod key;
+mod legacy;
 mod mirror;
 mod neighbours;
 mod netlink;
@@ -218,7 +221,7 @@ async fn report(
             // It may be a restored one, which needs a resync.
             () = new_log.notified() => comparisons.reset_immediately(),
             () = edited.notified() => wants_network = true,
-            Some(Observation { at, ops, has_new_rules }) = observations.recv() => {
+            Some(Observation { since, at, ops, has_new_rules }) = observations.recv() => {
                 // A next hop may be at an address that is newer than what is known here.
                 if ops.iter().any(|op| matches!(op, Op::SetUnmodelled(_))) {
                     doubt.notify_one();
@@ -228,7 +231,11 @@ async fn report(
                     wants_network |= numbered.is_some_and(|before| !now.is_subset(&before));
                     numbered = Some(now);
                 }
-                reporter.handle_observed(Observed { time_us: clock.time_us(at), ops, has_new_rules });
+                let observed = Observed { time_us: clock.time_us(at), ops, has_new_rules };
+                match since {
+                    Some(since) => reporter.handle_undated(clock.time_us(since), observed),
+                    None => reporter.handle_observed(observed),
+                }
             }
             measured = &mut measurement => {
                 measured.into_iter().for_each(|it| clock.correct(it));

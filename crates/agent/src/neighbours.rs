@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hopcheck_client::Client;
-use hopcheck_feeds::{Declarations, Device, Directory, Surroundings, is_forwarded, local_id};
-use hopcheck_model::CONTAINER_ID_BEGINS;
+use hopcheck_feeds::{
+    AbsentVrfs, Declarations, Device, Directory, Surroundings, is_forwarded, local_id,
+};
+use hopcheck_model::{CONTAINER_ID_BEGINS, Local};
 use hopcheck_model::{Family, Switch, SwitchId, SwitchInterfaces, Tables};
 use hopcheck_model::{Interface, InterfacesHeading, Name, Network, Op, Port, Prefix, Role};
 use tokio::sync::Notify;
@@ -31,6 +33,7 @@ pub enum NeighbourNews {
 }
 
 pub struct Neighbours {
+    pub absent_vrfs: AbsentVrfs,
     network: Arc<Network>,
     name: Name,
     management: Option<Vec<Name>>,
@@ -67,6 +70,7 @@ impl Neighbours {
         let (restored, removed, untaken) = Default::default();
         let containers = recorded.local.keys().filter(|it| it.starts_with(CONTAINER_ID_BEGINS));
         Self {
+            absent_vrfs: AbsentVrfs::recorded(&network, recorded),
             cut_off: CutOffPorts::new(&heading, &name),
             containers: containers.cloned().collect(),
             network,
@@ -157,6 +161,7 @@ impl Neighbours {
         ended.extend(&std::mem::take(&mut self.recorded_links) & &on_edges);
         self.removed.extend(ended.iter().cloned());
         self.untaken.extend(ended);
+        self.absent_vrfs.follow(router, &self.network);
         self.surroundings.take_if(|_| all != last);
         self.declarations.insert(self.name.clone(), all.clone());
         let work_out = || {
@@ -171,11 +176,19 @@ impl Neighbours {
 
     /// Declares the subnets of the router's bridges for containers, and ends those that are so no longer.
     pub fn declare_containers(&mut self, router: &Device) -> Vec<Op> {
-        let all = router.container_subnets(&self.network, self.own_id());
+        // Only an import sees that no switch routes to a port of the network.
+        let is_declared = |it: &Local| self.containers.contains(&it.id);
+        let all = router.container_subnets(&self.network, self.own_id(), is_declared);
         let ids = all.iter().map(|it| it.id.clone()).collect();
         let earlier = std::mem::replace(&mut self.containers, ids);
         self.untaken.extend(&earlier - &self.containers);
         all.into_iter().map(|it| Op::SetLocal(it.into())).collect()
+    }
+
+    /// Keeps an import's filters for the VRFs that the router still lacked at the last [`Self::declare`].
+    pub fn close_absent_vrfs(&mut self, tables: &mut Tables) {
+        let switch = self.own_id();
+        self.absent_vrfs.close((&self.network, switch), tables);
     }
 
     fn own_id(&self) -> SwitchId {

@@ -92,9 +92,15 @@ pub struct Dump {
 
 impl Dump {
     pub fn of_routes(family: Family) -> anyhow::Result<Dump> {
+        Self::of_routes_cut_at(family, DATAGRAM_BYTES)
+    }
+
+    /// Its first datagram has no more than so many bytes.
+    pub fn of_routes_cut_at(family: Family, first_bytes: usize) -> anyhow::Result<Dump> {
         let mut header = [0; 12];
         header[0] = if family == Family::V4 { libc::AF_INET } else { libc::AF_INET6 } as u8;
-        Self::ask(NETLINK_ROUTE, GET_ROUTE, &header).context("the kernel couldn't list its routes")
+        crate::retry::thrice(|| Self::ask_once(NETLINK_ROUTE, GET_ROUTE, &header, first_bytes))
+            .context("the kernel couldn't list its routes")
     }
 
     /// With a family of 0, those of IPv4 and IPv6.
@@ -115,19 +121,27 @@ impl Dump {
         const NUMBER: u16 = 1;
         let attribute = [8, NUMBER].map(u16::to_ne_bytes).concat();
         let payload = [&[family, 0, 0, 0], &attribute[..], &hook.to_be_bytes()].concat();
-        Self::ask_once(NETLINK_NETFILTER, GET_HOOK, &payload)
+        Self::ask_once(NETLINK_NETFILTER, GET_HOOK, &payload, DATAGRAM_BYTES)
     }
 
     fn ask(protocol: isize, kind: u16, payload: &[u8]) -> anyhow::Result<Dump> {
-        crate::retry::thrice(|| Self::ask_once(protocol, kind, payload))
+        crate::retry::thrice(|| Self::ask_once(protocol, kind, payload, DATAGRAM_BYTES))
     }
 
-    fn ask_once(protocol: isize, kind: u16, payload: &[u8]) -> anyhow::Result<Dump> {
+    fn ask_once(
+        protocol: isize,
+        kind: u16,
+        payload: &[u8],
+        first_bytes: usize,
+    ) -> anyhow::Result<Dump> {
         let socket = subscribe(protocol, &[])?;
         // The kernel makes its datagrams as large as the largest buffer that it has been given.
         socket.send(&request(NOTHING, NLM_F_ACK, 0, &[]), 0)?;
-        socket.recv(&mut Vec::with_capacity(DATAGRAM_BYTES), 0)?;
+        socket.recv(&mut Vec::with_capacity(first_bytes), 0)?;
         socket.send(&request(kind, NLM_F_DUMP, 0, payload), 0)?;
+        if first_bytes < DATAGRAM_BYTES {
+            socket.recv(&mut Vec::with_capacity(DATAGRAM_BYTES), libc::MSG_PEEK)?;
+        }
         Self::read(|| Ok(socket.recv_from_full()?.0))
     }
 
@@ -151,7 +165,11 @@ impl Dump {
     }
 
     pub fn messages(&self) -> impl Iterator<Item = NetlinkBuffer<&[u8]>> {
-        self.datagrams.iter().flat_map(|it| split(it)).filter(|it| it.message_type() != DONE)
+        self.by_datagram().flatten()
+    }
+
+    pub fn by_datagram(&self) -> impl Iterator<Item = impl Iterator<Item = NetlinkBuffer<&[u8]>>> {
+        self.datagrams.iter().map(|it| split(it).filter(|it| it.message_type() != DONE))
     }
 
     /// Whether the kernel made the list in one pass.

@@ -61,7 +61,9 @@ pub async fn propose(
     let mut lower = |router: &Router| {
         let device = router.device()?;
         let (_, around) = neighbours.declare(&device);
-        anyhow::Ok(router.tables(device, around).0)
+        let mut tables = router.tables(device, around).0;
+        neighbours.close_absent_vrfs(&mut tables);
+        anyhow::Ok(tables)
     };
     let now = lower(&router)?;
     let names = dumps.table_names()?;

@@ -15,6 +15,7 @@ const ON_LINK: u32 = 4;
 pub const LINK_DOWN: u32 = 16;
 const OFFLOAD_FAILED: u32 = 1 << 29;
 const KERNEL: u8 = 2;
+const ADVERTISED: u8 = 9;
 /// The unit of a route's lifetime.
 const TICK: Duration = Duration::from_millis(10);
 
@@ -126,6 +127,11 @@ impl KernelRoute {
     /// The kernel lists such a route until it has collected it, but doesn't use it.
     pub fn has_expired(&self) -> bool {
         self.expiry.0.is_some_and(|it| it <= Instant::now())
+    }
+
+    /// Whether a router advertisement can alter its lifetime, which the kernel doesn't announce.
+    pub fn may_be_advertised(&self) -> bool {
+        self.protocol == ADVERTISED || self.expiry.0.is_some()
     }
 
     pub fn is_the_kernels(&self) -> bool {

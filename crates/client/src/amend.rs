@@ -6,7 +6,7 @@ use hopcheck_api::{
 };
 use hopcheck_model::{Seq, Verdict};
 
-use crate::alter::Alteration;
+use crate::alter::{Alteration, MeantLog};
 use crate::error::Failure;
 use crate::gateways::GatewayConnection;
 use crate::{Client, Error};
@@ -29,9 +29,16 @@ impl Client {
     }
 
     /// Records the inverse of the switch's change `seq`, once, and waits through any outage.
-    pub async fn undo(&self, switch: &str, seq: Seq) -> Result<Verdict, Error> {
-        let undo = UndoRequest { switch: switch.into(), seq: seq.0, attempt: rand::random() };
-        let undo = Alteration::new(undo);
+    pub async fn undo(
+        &self,
+        switch: &str,
+        Seq(seq): Seq,
+        not_installed: bool,
+        log: MeantLog,
+    ) -> Result<Verdict, Error> {
+        let undo =
+            UndoRequest { switch: switch.into(), seq, attempt: rand::random(), not_installed };
+        let undo = Alteration { message: undo, log };
         let attempt = async |mut route: GatewayConnection| {
             let request = undo.request(&mut route.stub).await?;
             read_verdict(route.stub.undo(request).await?.into_inner()).await

@@ -12,7 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::Failure;
 use crate::gateways::{GatewayConnection, Gateways, RETRY};
-use crate::{Client, Error};
+use crate::{Client, Error, MeantLog};
 
 const INSTALLS_A_MESSAGE: usize = 4096;
 
@@ -40,9 +40,15 @@ enum Request {
 }
 
 impl Client {
+    /// For a caller that follows a restore by itself.
     pub fn installer(&self) -> Installer {
+        self.installer_for(None)
+    }
+
+    /// Its calls fail once another log has replaced this one.
+    pub fn installer_for(&self, log: Option<MeantLog>) -> Installer {
         let open = Arc::<Mutex<Unanswered>>::default();
-        let driver = tokio::spawn(drive(self.gateways.clone(), open.clone()));
+        let driver = tokio::spawn(drive(self.gateways.clone(), open.clone(), log));
         Installer { open, _driver: AbortOnDropHandle::new(driver).into() }
     }
 }
@@ -91,14 +97,14 @@ impl Installer {
     }
 }
 
-async fn drive(gateways: Arc<Gateways>, open: Arc<Mutex<Unanswered>>) {
+async fn drive(gateways: Arc<Gateways>, open: Arc<Mutex<Unanswered>>, log: Option<MeantLog>) {
     let rejection = loop {
         let route = match gateways.choose(0).await {
             Ok(route) => route,
             Err(error) => break error,
         };
         tokio::select! {
-            ended = converse(route.clone(), &open) => match ended {
+            ended = converse(route.clone(), &open, log.as_ref()) => match ended {
                 Err(Failure::Final(error)) => break error,
                 _ => tokio::time::sleep(RETRY).await,
             },
@@ -108,7 +114,11 @@ async fn drive(gateways: Arc<Gateways>, open: Arc<Mutex<Unanswered>>) {
     *open.lock() = Unanswered { rejection: Some(rejection.to_string()), ..Unanswered::default() };
 }
 
-async fn converse(mut route: GatewayConnection, open: &Mutex<Unanswered>) -> Result<(), Failure> {
+async fn converse(
+    mut route: GatewayConnection,
+    open: &Mutex<Unanswered>,
+    log: Option<&MeantLog>,
+) -> Result<(), Failure> {
     let (call, requests) = mpsc::unbounded_channel();
     {
         let mut open = open.lock();
@@ -118,7 +128,11 @@ async fn converse(mut route: GatewayConnection, open: &Mutex<Unanswered>) -> Res
     let requests = UnboundedReceiverStream::new(requests);
     let batches = futures::StreamExt::ready_chunks(requests, INSTALLS_A_MESSAGE);
     let messages = futures::StreamExt::map(batches, message_of);
-    let mut responses = route.stub.submit(messages).await?.into_inner();
+    let request = match log {
+        Some(log) => log.request(messages, &mut route.stub).await?,
+        None => tonic::Request::new(messages),
+    };
+    let mut responses = route.stub.submit(request).await?.into_inner();
     while let Some(response) = responses.message().await? {
         route.note_answer();
         let mut open = open.lock();

@@ -17,11 +17,13 @@ mod propose;
 mod queries;
 pub mod replay;
 mod session;
+mod span;
 mod tables;
 mod target;
 
 use std::sync::Arc;
 
+pub use alter::MeantLog;
 pub use clock::{ClockOffset, ClusterClock};
 pub use error::Error;
 pub use gateways::Stub;
@@ -31,6 +33,7 @@ pub use load::{BadLine, Loaded};
 pub use propose::Proposal;
 pub use queries::Watched;
 pub use session::{Event, Mark, Session, SessionOptions};
+pub use span::Span;
 pub use target::Target;
 
 use gateways::Gateways;

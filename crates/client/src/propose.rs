@@ -70,16 +70,14 @@ impl Client {
             request.changes.push(Change { id: *id, json: line.clone() });
         }
         requests.push(ProposeRequest { complete: true, ..ProposeRequest::default() });
-        // Only the gateway knows which of several steps were answered in time.
-        let steps_due =
-            deadline.filter(|_| !atomic && !dry_run).and_then(|it| Instant::now().checked_add(it));
-        let deadline = deadline
-            .map(|it| it.saturating_add(steps_due.map_or(Duration::ZERO, |_| DEADLINE_GRACE)));
+        // Each of several steps has the whole deadline, which a gateway keeps for as long as it works.
+        let each_step = deadline.filter(|_| !atomic && !dry_run);
+        requests[0].options.get_or_insert_default().deadline_ms =
+            each_step.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
+        let (began, tries) = (Instant::now(), tokio::sync::Notify::new());
         let attempt = async |mut route: GatewayConnection| {
-            let mut requests = requests.clone();
-            let left = steps_due.map(|it| it.saturating_duration_since(Instant::now()));
-            requests[0].options.get_or_insert_default().deadline_ms =
-                left.map(|it| it.as_millis() as u64);
+            tries.notify_waiters();
+            let requests = requests.clone();
             let stream = tokio_stream::iter(requests);
             let mut responses = route.stub.propose(stream).await?.into_inner();
             let mut verdicts: Vec<(u64, Verdict)> = Vec::new();
@@ -102,9 +100,25 @@ impl Client {
         let grace = GRACE_A_LINE.mul_f64(lines.len() as f64);
         let answered = self.gateways.persist_with(grace, None, attempt);
         let overdue = |(id, line): &(u64, Bytes)| (*id, Heading::past_deadline(line, None, None));
-        let answered = tokio::time::timeout(deadline.unwrap_or(Duration::MAX), answered).await;
-        let (verdicts, (violations, suspected)) = answered
-            .unwrap_or_else(|_| Ok((lines.iter().map(overdue).collect(), Witnesses::default())))?;
+        let is_due = async {
+            let Some(patience) = each_step.map(|it| it.saturating_add(DEADLINE_GRACE)) else {
+                return tokio::time::sleep(deadline.unwrap_or(Duration::MAX)).await;
+            };
+            let late_try = async {
+                while began.elapsed() < patience {
+                    tries.notified().await;
+                }
+            };
+            tokio::select! {
+                _ = self.gateways.long_outage(patience) => {}
+                () = late_try => {}
+            }
+        };
+        let (verdicts, (violations, suspected)) = tokio::select! {
+            biased;
+            answered = answered => answered?,
+            () = is_due => (lines.iter().map(overdue).collect(), Witnesses::default()),
+        };
         Ok(verdicts.into_iter().map(move |(id, mut verdict)| {
             verdict.violations.extend_from_slice(&violations);
             verdict.suspected.extend_from_slice(&suspected);

@@ -91,7 +91,8 @@ fn add_filters(
     Ok(())
 }
 
-/// Only those that break a premise or lie around one, since all might not fit in memory.
+/// Only those that break a premise or lie around one, since all might not fit in memory. Any may lie
+/// around a flushed route.
 fn add_routes(
     parts: impl Iterator<Item = Result<hopcheck_model::rules::Rules, Error>>,
     exits: &BTreeMap<SwitchId, DoubtedExits>,
@@ -104,9 +105,11 @@ fn add_routes(
                 continue;
             };
             let (action, premises) = (&rules.actions[action as usize], &tables.premises);
+            let exits = &exits[&cell.switch];
             if premises.keys_within(vrf, dst).next().is_some()
                 || !premises.broken_at(key, Some((dst, action)), &tables.groups).is_empty()
-                || exits[&cell.switch].taken_by_route(key, action, &tables.groups).is_some()
+                || exits.has_flushed_any()
+                || exits.taken_by_route(key, action, &tables.groups, |_| None).is_some()
             {
                 tables.routes.insert(key, action.clone());
             }
@@ -123,7 +126,8 @@ fn broken_by_routes(
     let broken = places.into_iter().flat_map(|place @ (vrf, at)| {
         let mut around = (0..=at.length()).rev().map(|it| Prefix::new(at.family(), at.bits(), it));
         let route = around.find_map(|dst| Some((dst, routes.get(&(vrf, dst))?)));
-        let taken = routes.get(&place).and_then(|it| exits.taken_by_route(place, it, groups));
+        let own = |dst| routes.get(&(vrf, dst)).cloned();
+        let taken = routes.get(&place).and_then(|it| exits.taken_by_route(place, it, groups, own));
         let rules = premises.broken_at(place, route, groups).into_iter().chain(taken);
         rules.map(move |it| Unmodelled { id: format!("{}, at {at}", it.id).into(), ..it })
     });

@@ -7,7 +7,9 @@ use hopcheck_compare::Case;
 use hopcheck_model::{Expect, Interval, Kind, Match, Step, json};
 use serde_json::{Value, json};
 
-use self::fabric::{add, change, fabric, filter, loaded, out, route, subnet, with};
+use self::fabric::{
+    add, change, fabric, fabric_with_ports, filter, loaded, out, route, subnet, with,
+};
 use self::patience::unless_it_hangs;
 
 fn deny(number: usize, priority: usize) -> Value {
@@ -254,5 +256,41 @@ fn intents_for_all_of_many_vrfs_are_set() {
         );
         let step = change(&case, "leaf5", [with(route("0.0.0.0/0", out("spine0")), "vrf", "vrf9")]);
         assert_eq!(engine.judge(&step.into()).kinds(), [Kind::Intent]);
+    });
+}
+
+#[test]
+fn a_long_blocklist_is_judged() {
+    unless_it_hangs(|| {
+        let case = fabric(8, 4, 1);
+        let list = change(&case, "leaf0", (0..100_000).map(|it| deny(7 * it, it)));
+        assert!(loaded(&case).judge(&list.into()).is_safe());
+    });
+}
+
+#[test]
+fn so_are_new_subscribers_among_many_ports_with_source_guards() {
+    unless_it_hangs(|| {
+        const PORTS: usize = 40_000;
+        let mut case = fabric_with_ports(2, 2, 1, PORTS);
+        let subscriber = |it: usize| {
+            let (port, host) = (format!("p{it}"), format!("10.9.{}.{}", it / 256, it % 256));
+            let own = filter(&format!("own{it}"), 2, json!({"src": host}), json!("permit"));
+            let forged = filter(&format!("forged{it}"), 1, json!({}), json!("deny"));
+            [
+                route(&host, out(&port)),
+                with(own, "ports", [&*port]),
+                with(forged, "ports", [&*port]),
+            ]
+        };
+        for spine in ["spine0", "spine1"] {
+            add(&mut case, spine, [route("10.9.0.0/16", out("leaf0"))]);
+        }
+        add(&mut case, "leaf0", [route("10.9.0.0/16", out("h"))]);
+        add(&mut case, "leaf0", (0..PORTS - 20).flat_map(subscriber));
+        let mut engine = loaded(&case);
+        for it in PORTS - 20..PORTS {
+            assert!(engine.judge(&change(&case, "leaf0", subscriber(it)).into()).is_safe());
+        }
     });
 }

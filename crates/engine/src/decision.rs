@@ -57,6 +57,21 @@ pub struct Decided {
     pub spared: Kinds,
 }
 
+impl Decided {
+    /// For a step that can't be judged, because of a panic.
+    pub fn given_up() -> Self {
+        Self {
+            judgement: Judgement { was_near_a_limit: true, ..Judgement::too_complex() },
+            decision: Decision { method: Method::TooComplex, classes: 0 },
+            met: None,
+            is_idle: false,
+            stirred: None,
+            keeps_paths: false,
+            spared: Kinds::empty(),
+        }
+    }
+}
+
 /// The few counters that a [`Decision`] is made from, as they stood before a step.
 #[derive(Clone, Copy)]
 pub struct Odometer {

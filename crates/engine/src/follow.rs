@@ -1,7 +1,7 @@
 //! A route can break a premise that puts other shards' packets in doubt, as one of `rp_filter` does.
 //! So a shard *follows* each switch that has such a premise: it keeps all of its routes.
 
-use hopcheck_model::{Op, Scope, Step, SwitchId};
+use hopcheck_model::{Match, Op, Scope, Step, SwitchId};
 
 use crate::Engine;
 use crate::store::Dest;
@@ -36,6 +36,12 @@ impl Engine {
         if let Op::SetRoute { vrf, dst, ref action } = *op {
             self.plane.outdated.followed.put(switch, Dest { vrf, prefix: dst }, Some(action));
         }
+    }
+
+    /// The packets for other destinations that the last step's routes have put in doubt at a switch (`true`),
+    /// or no longer do.
+    pub fn far_doubts_moved(&self) -> &[(SwitchId, Match, bool)] {
+        &self.plane.outdated.far_moves
     }
 
     pub(crate) fn reaches_far(&self, switch: SwitchId) -> bool {

@@ -221,6 +221,38 @@ fn a_route_beyond_a_management_ports_subnet_is_in_doubt_with_no_premise() {
     hold_against(|below| vec![any_op_at_a_management_port(below)], strays);
 }
 
+fn any_op_beside_a_flush(below: Below) -> Op {
+    match (any_op(below), below(8)) {
+        (Op::SetPremise(_), roll) => {
+            Op::SetPremise(Premise::of_flush(&"a".into(), roll > 0, &[].into()).into())
+        }
+        (Op::DeletePremise { .. }, _) => Op::SetPort { port: "a".into(), up: false },
+        (Op::SetRoute { vrf, dst, .. }, 0) => Op::SetRoute { vrf, dst, action: Action::Discard },
+        (Op::SetRoute { dst, .. }, 1..3) => via(&dst.to_string(), "a"),
+        (op, _) => op,
+    }
+}
+
+/// Takes the shut port's routes away, and looks whether another forwards in the place of one.
+fn falls_back(tables: &Tables, scope: &Scope) -> bool {
+    let was_up = |it: &Arc<Premise>| matches!(it.claim, Claim::Multipath { up: true, .. });
+    let (gone, left): (Vec<_>, Vec<_>) = tables.routes.iter().partition(|it| match it.1 {
+        Action::Group(id) => tables.groups.get(id) == Some(&ports("a")),
+        action => *action == Action::Ports(ports("a")),
+    });
+    tables.down.contains("a")
+        && tables.premises.by_id().values().any(was_up)
+        && gone.iter().any(|&(&(vrf, dst), _)| {
+            let next = left.iter().rfind(|it| it.0.1.covers(dst));
+            scope.touches(vrf, dst) && next.is_some_and(|it| *it.1 != Action::Discard)
+        })
+}
+
+#[test]
+fn a_flushed_route_is_in_doubt_just_while_another_would_take_its_packets() {
+    hold_against(|below| vec![any_op_beside_a_flush(below)], falls_back);
+}
+
 #[test]
 fn a_multipath_route_is_in_doubt_just_while_the_far_end_of_its_link_is_down() {
     let (mut network, far) =

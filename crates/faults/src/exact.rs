@@ -57,7 +57,8 @@ impl Exact {
             let occasion = Occasion { judgement: &judgement, given, network: &network };
             if !has_same_causes {
                 let Audit { faults, too_complex } = self.engine.audit();
-                let is_sure = too_complex.is_empty();
+                // What the last audit couldn't see may have begun or ended before this step.
+                let is_sure = too_complex.is_empty() && register.too_complex.is_empty();
                 let moment = Moment { unsure: !is_sure, ..moment_of(&placed, &network, now_ms) };
                 register.take_audit(&faults, &too_complex, &moment, Some(&occasion));
                 register.too_complex = too_complex;

@@ -3,6 +3,8 @@
 //! A black hole counts here even if nothing delivers its header, so a finding goes on through the
 //! changes that only take its destination away or bring it back.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashSet;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{
@@ -112,6 +114,40 @@ pub(crate) fn lives(
     let mut lives = Vec::from_iter(probes.iter().map(|_| None));
     followed.into_iter().for_each(|it| lives[it.index] = Some(it.life));
     Ok(lives)
+}
+
+/// Whether one of the probes has no finding at `to`, but would have one without these steps.
+pub(crate) fn is_mended_by(
+    ledger: &Ledger,
+    probes: &[Probe],
+    steps: &BTreeSet<Position>,
+    to: Position,
+) -> Result<bool, Error> {
+    let Some(from) = steps.first().map(|it| Position(it.0 - 1)) else { return Ok(false) };
+    let network = network_of(ledger)?;
+    let mut mended = Vec::from_iter(probes.iter().enumerate().filter_map(|(index, probe)| {
+        let header = probe.header.resolve(&network)?;
+        Some(Followed { index, probe, header, from, stands: false, life: Life::default() })
+    }));
+    let now = Cut::read(ledger, to, &mended)?;
+    mended.retain(|it| !it.probe.stands(&it.header, &now.oracle));
+    if mended.is_empty() {
+        return Ok(false);
+    }
+    let (mut cut, mut after) = (Cut::read(ledger, from, &mended)?, from);
+    while after < to {
+        let (page, through) =
+            ledger.sift_steps(after, to, |_, vrf, dst| cut.routed.touches(vrf, dst))?;
+        after = if through > after { through } else { to };
+        for placed in page.iter().filter(|it| !steps.contains(&it.position)) {
+            if cut.sieve.is_spoilt_by(&placed.step) {
+                (cut, after) = (Cut::read_with(ledger, from, &mended, None)?, from);
+                break;
+            }
+            cut.apply(&placed.step);
+        }
+    }
+    Ok(mended.iter().any(|it| it.probe.stands(&it.header, &cut.oracle)))
 }
 
 struct Followed<'a> {

@@ -51,6 +51,8 @@ pub struct Device {
     pub watched_ports: BTreeSet<Name>,
     /// The ports of its static multipath routes, each with their family.
     pub(crate) static_choices: BTreeSet<(Name, Family)>,
+    /// The prefixes for which its RIB or configuration holds a further route in reserve.
+    pub(crate) floating: BTreeSet<(RoutingTable, Prefix)>,
     /// Its routes are those of the Linux kernel.
     pub(crate) is_linux: bool,
     /// A routing daemon or a next-hop object keeps some of those right when a link fails.
@@ -400,6 +402,13 @@ impl Device {
         let live = primaries.iter().map(|it| &it.interface).filter(|it| self.is_up(it));
         let port = live.max_by_key(|it| self.watched_ports.contains(*it)).cloned();
         port.map(|it| self.watched_ports.insert(it)).is_some()
+    }
+
+    /// A configured route with more than the usual distance may be waiting behind the dumped one.
+    pub(crate) fn note_static_route(&mut self, vrf: &str, dst: &str, distance: &str) {
+        if let (Ok(dst), Ok(2..)) = (dst.parse(), distance.parse::<u8>()) {
+            self.floating.insert((RoutingTable::Vrf(vrf.into()), dst));
+        }
     }
 
     pub fn is_up(&self, interface: &str) -> bool {

@@ -8,6 +8,7 @@ use anyhow::{Context, ensure};
 use hopcheck_model::{Change, Edit, Name, Network, Op, Role, Seq, SwitchId, Tables};
 use rayon::prelude::*;
 
+use crate::absent_vrfs::AbsentVrfs;
 use crate::cabling;
 use crate::device::{DEFAULT_VRF, Declarations, Device, Devices, LinkEnd, whole_port};
 use crate::files::{self, Dumps};
@@ -62,17 +63,20 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
         alone.filter(|it| !linked.contains(it)),
         &mut notes,
     );
-    let states = dumps.iter_mut().map(|devices| lower(devices, &network, &mut notes));
+    let mut absent = network.switches().map(|it| (it.0, AbsentVrfs::all(&network, it.0))).collect();
+    let states = dumps.iter_mut().map(|devices| lower(devices, &network, &mut absent, &mut notes));
     let mut states = Vec::from_iter(states).into_iter();
     let mut base = states.next().context("no folder was given")?;
     let unannounced = crate::local::declare(&dumps[0], &network, &mut base);
+    crate::local::declare_containers(&dumps[0], &network, None, &mut base);
     let (mut last, mut seqs, mut changes) = (base.clone(), BTreeMap::new(), Vec::new());
     let mut step_sizes = Vec::new();
     for (mut state, devices) in states.zip(&dumps[1..]) {
         let earlier = changes.len();
         ensure!(state.keys().eq(last.keys()), "the folders must have dumps of the same switches");
+        crate::local::declare_containers(devices, &network, Some(&last), &mut state);
         for (switch, tables) in &mut state {
-            tables.local = last[switch].local.clone();
+            tables.local.extend(last[switch].local.clone().into_iter().filter(|it| !it.1.is_link));
             // Only links: any other subnet that a later dump shows as unannounced may be an outage.
             let own = devices[network.switch_name(*switch)].local_prefixes(&network, *switch);
             let of_links = own.iter().filter(|op| matches!(op, Op::SetLocal(it) if it.is_link));
@@ -84,7 +88,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
             if !ops.is_empty() {
                 let seq: &mut Seq = seqs.entry(*switch).or_default();
                 *seq = seq.next();
-                let expect = tables.link_expectations(&ops);
+                let expect = last[switch].link_expectations(&ops);
                 changes.push(Change { expect, ..Change::new(*switch, *seq, ops) });
             }
         }
@@ -249,6 +253,7 @@ fn build_network(
 fn lower(
     devices: &mut Devices,
     network: &Arc<Network>,
+    absent: &mut BTreeMap<SwitchId, AbsentVrfs>,
     notes: &mut BTreeSet<String>,
 ) -> BTreeMap<SwitchId, Tables> {
     let declare = |it: &Device| {
@@ -272,13 +277,17 @@ fn lower(
         around.place(device);
         let mut lowered = device.tables(&around);
         lowered.tables.interfaces = declarations[&device.name].clone();
-        if device.has_rules(&lowered.tables) {
+        let (has_rules, mut absent) = (device.has_rules(&lowered.tables), absent[&switch].clone());
+        absent.follow(device, network);
+        absent.close((network, switch), &mut lowered.tables);
+        if has_rules {
             claim_filters(&mut lowered.tables);
         }
-        (switch, lowered)
+        ((switch, lowered), (switch, absent))
     };
-    let all: BTreeMap<SwitchId, Lowered> =
-        devices.par_iter_mut().map(|(_, device)| lower(device)).collect();
+    let (all, still_absent): (BTreeMap<SwitchId, Lowered>, Vec<_>) =
+        devices.par_iter_mut().map(|(_, device)| lower(device)).unzip();
+    absent.extend(still_absent);
     let following =
         all.iter().filter(|it| it.1.filters_follow_routes && !it.1.tables.filters.is_empty());
     note_some(

@@ -4,6 +4,7 @@
 //! into a network, and [`Device::tables`] lowers one to the model's rules. What the model can't
 //! express becomes an unmodelled rule or an error: nothing is dropped in silence.
 
+mod absent_vrfs;
 mod cabling;
 mod device;
 mod eos;
@@ -21,6 +22,7 @@ mod policy;
 mod sonic;
 mod special_addresses;
 
+pub use absent_vrfs::AbsentVrfs;
 pub use device::{Declarations, Device, Interface, InterfaceKind, Resolution};
 pub use forwarding::{BridgeEntry, ForwardingEntries, ForwardingEntry, OuterHeaders};
 pub use import::{Format, Import, import};

@@ -31,24 +31,77 @@ impl Device {
         ops
     }
 
-    /// The subnets of bridges such as `docker0`, which the network lacks, and whose members are only
-    /// `veth`s that it lacks too. Like a link's, they come and go, and no other switch need reach them.
-    pub fn container_subnets(&self, network: &Network, switch: SwitchId) -> Vec<Local> {
+    /// The subnets of bridges such as `docker0`, whose members are only `veth`s that the network lacks.
+    /// Like a link's, they come and go, and no other switch need reach them.
+    ///
+    /// A bridge that is an edge port may be a LAN. So it must have a name that a container runtime
+    /// gives, and counts only for the subnets that are known to be `unannounced`.
+    pub fn container_subnets(
+        &self,
+        network: &Network,
+        switch: SwitchId,
+        unannounced: impl Fn(&Local) -> bool,
+    ) -> Vec<Local> {
+        let is_edge = |name: &Name| network.switch(switch).ports.get(name) == Some(&Port::Edge);
         let is_stray = |name: &Name| !network.switch(switch).ports.contains_key(name);
         let mut all = Vec::new();
         for (name, bridge) in &self.interfaces {
             let is_for_containers = bridge.is_bridge == Some(true)
-                && is_stray(name)
+                && (is_stray(name) || is_edge(name) && is_named_for_containers(name))
                 && self.members(name).all(|it| self.interfaces[it].is_veth && is_stray(it));
             let vrf = network.vrf_id(&bridge.vrf()).filter(|_| is_for_containers);
             let Some(vrf) = vrf else { continue };
             let subnets = bridge.addresses.iter().map(|it| it.subnet);
-            all.extend(subnets.filter(|&it| is_forwarded(it)).map(|dst| {
+            let own = subnets.filter(|&it| is_forwarded(it)).map(|dst| {
                 let id = format!("{CONTAINER_ID_BEGINS}{}", local_id(&bridge.vrf(), dst)).into();
                 Local { id, vrf, dst, is_link: true }
-            }));
+            });
+            all.extend(own.filter(|it| is_stray(name) || unannounced(it)));
         }
         all
+    }
+}
+
+fn is_named_for_containers(bridge: &str) -> bool {
+    const STEMS: [&str; 7] =
+        ["docker", "docker_gwbridge", "podman", "cni-podman", "lxcbr", "lxdbr", "incusbr"];
+    let is_dockers_id = |it: &str| it.len() == 12 && it.bytes().all(|it| it.is_ascii_hexdigit());
+    STEMS.contains(&bridge.trim_end_matches(|c: char| c.is_ascii_digit()))
+        || bridge.strip_prefix("br-").is_some_and(is_dockers_id)
+}
+
+/// Declares the subnets of bridges for containers, unless some switch routes towards them. One that was
+/// announced in the `earlier` dumps stays undeclared, since that may be an outage.
+pub(crate) fn declare_containers(
+    devices: &BTreeMap<Name, Device>,
+    network: &Network,
+    earlier: Option<&BTreeMap<SwitchId, Tables>>,
+    all: &mut BTreeMap<SwitchId, Tables>,
+) {
+    let is_announced = |&(vrf, dst): &(VrfId, Prefix)| {
+        all.iter().any(|(&switch, Tables { routes, .. })| {
+            let around = (1..dst.length())
+                .filter_map(|it| routes.get(&(vrf, Prefix::new(dst.family(), dst.bits(), it))));
+            let inside = routes.range((vrf, dst)..=(vrf, Prefix::host(dst.family(), dst.last())));
+            around.chain(inside.map(|it| it.1)).any(|it| {
+                !matches!(it, Action::Discard | Action::Deny) && !ends_here(it, network, switch)
+            })
+        })
+    };
+    let (mut announced, mut declared) = (BTreeMap::new(), Vec::new());
+    for &switch in all.keys() {
+        let was_undeclared = |local: &Local| {
+            earlier.map(|it| &it[&switch]).is_some_and(|it| {
+                it.routes.contains_key(&(local.vrf, local.dst)) && !it.local.contains_key(&local.id)
+            })
+        };
+        let device = &devices[network.switch_name(switch)];
+        let mut own = device.container_subnets(network, switch, |it| !was_undeclared(it));
+        own.retain(|it| !*announced.entry((it.vrf, it.dst)).or_insert_with_key(is_announced));
+        declared.push(own);
+    }
+    for (tables, own) in all.values_mut().zip(declared) {
+        own.into_iter().for_each(|it| tables.apply(&Op::SetLocal(it.into())));
     }
 }
 

@@ -195,15 +195,20 @@ impl BlindSpots {
         for change in &step.changes {
             let is_resent = self.mend(change, now_us);
             if self.cures.has_one_undone_by(change) {
-                self.arrivals += 1;
-                let owed = Owed { arrival: self.arrivals, ..Owed::opaque(change.seq, now_us) };
-                self.note(change.switch, now_us).debts.add(owed);
-                self.next_log_us = 0;
+                self.demand_resync(change.switch, change.seq, now_us);
             }
             if let Some(open) = self.repeats.get_mut(&change.switch).filter(|_| !is_resent) {
                 open.placed.push(Payment::of(change, now_us));
             }
         }
+    }
+
+    /// The record may differ from the switch after this `seq`, though no report is missing.
+    pub fn demand_resync(&mut self, switch: SwitchId, after: Seq, now_us: u64) {
+        self.arrivals += 1;
+        let owed = Owed { arrival: self.arrivals, ..Owed::resync_after(after, now_us) };
+        self.note(switch, now_us).debts.add(owed);
+        self.next_log_us = 0;
     }
 
     /// Says whether the change is a refused report that has come again.
@@ -232,6 +237,12 @@ impl BlindSpots {
 
     pub fn lacks_something_of(&self, switch: SwitchId) -> bool {
         self.missing.contains_key(&switch)
+    }
+
+    /// The earliest time of the refused reports that the switch owes. It is 0 for one with no time.
+    pub fn first_owed_us(&self, switch: SwitchId) -> Option<i64> {
+        let debts = self.missing.get(&switch)?.debts.iter();
+        debts.map(|it| it.fingerprint.time_us.unwrap_or(0).min(it.arrived_us)).min()
     }
 
     pub fn lacking_since_us(&self, switch: SwitchId) -> Option<u64> {

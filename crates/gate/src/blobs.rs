@@ -14,6 +14,7 @@ pub type Blobs = BTreeMap<Name, Bytes>;
 pub type Blob = (Name, Option<Bytes>);
 
 const VERSION: u8 = 1;
+const CHECKED: &str = "the ledger checks its files";
 /// Release 0.4.0 stored these with no version, and each began with a number.
 const ONCE_BARE: [&str; 5] = ["turned-down", "verdicts", "edits", "blind", "clashes"];
 /// In those the version follows this mark: a padded zero, which postcard never writes.
@@ -24,11 +25,25 @@ pub fn read<T: DeserializeOwned>(blobs: &Blobs, name: &str) -> Option<T> {
 }
 
 pub fn decode<T: DeserializeOwned>(name: &str, stored: &[u8]) -> T {
-    let bytes = stored.strip_prefix(mark_of(name)).map_or(stored, |versioned| {
+    postcard::from_bytes(value_of(name, stored)).expect(CHECKED)
+}
+
+/// For a value that has gained a second part, which earlier releases neither wrote nor read.
+pub fn decode_extended<T: DeserializeOwned, U: DeserializeOwned + Default>(
+    name: &str,
+    stored: &[u8],
+) -> (T, U) {
+    match postcard::take_from_bytes(value_of(name, stored)).expect(CHECKED) {
+        (first, []) => (first, U::default()),
+        (first, rest) => (first, postcard::from_bytes(rest).expect(CHECKED)),
+    }
+}
+
+fn value_of<'a>(name: &str, stored: &'a [u8]) -> &'a [u8] {
+    stored.strip_prefix(mark_of(name)).map_or(stored, |versioned| {
         let bytes = versioned.strip_prefix(&[VERSION]);
         bytes.unwrap_or_else(|| panic!("`{name}` was stored by a newer release"))
-    });
-    postcard::from_bytes(bytes).expect("the ledger checks its files")
+    })
 }
 
 pub fn write(name: &str, value: &impl Serialize) -> Blob {

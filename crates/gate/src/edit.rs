@@ -10,6 +10,9 @@ use crate::candidate::Candidate;
 use crate::typos::DryRun;
 use crate::{Action, Asker, Gate, View};
 
+/// Far longer than the log's dates leave a waiver's end in doubt.
+const LATELY_US: u64 = 60_000_000;
+
 pub struct Edit {
     pub file: EditFile,
     /// The network after its step.
@@ -51,6 +54,13 @@ impl<T: Clone> Gate<T> {
             return None;
         }
         (edit.network, edit.waived) = (network.into(), view.waived_for(&step));
+        // The log doesn't say which entries are the edit's own, so its readers take one off for each
+        // waiver that may still have been in force. A second copy of its own alters no verdict.
+        let ended = view.waivers.iter().filter(|it| {
+            !it.is_in_force(view.now_us) && view.now_us <= it.expires_us.saturating_add(LATELY_US)
+        });
+        let copies = ended.map(|it| &it.expect).filter(|it| step.expect.contains(it));
+        step.expect.extend(Vec::from_iter(copies.cloned()));
         step.expect.extend_from_slice(&edit.waived);
         candidate.step = Arc::new(step);
         Some(candidate)

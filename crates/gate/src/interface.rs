@@ -23,6 +23,8 @@ pub struct View<'a, T> {
     pub targets: &'a Targets,
     /// Those in force that may concern a step.
     pub waivers_of: &'a dyn Fn(&Step) -> Vec<&'a Waiver>,
+    /// With those that have ended.
+    pub waivers: &'a [Waiver],
     pub blind: &'a BlindSpots,
     /// The step at a position after `committed`.
     pub step_at: &'a dyn Fn(Position) -> Arc<Step>,

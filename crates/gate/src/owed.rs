@@ -62,6 +62,15 @@ impl Owed {
         Self { seq: Some(seq), is_gap: false, fingerprint, after: seq, arrived_us, arrival: 0 }
     }
 
+    /// Stands for no report, and so has `seq` 0.
+    pub fn resync_after(seq: Seq, now_us: u64) -> Self {
+        Self { seq: Some(Seq(0)), ..Self::opaque(seq, now_us) }
+    }
+
+    pub fn is_a_report(&self) -> bool {
+        self.seq != Some(Seq(0))
+    }
+
     /// A time that is in the future is wrong, and mustn't stand in the way for ever.
     fn time_us(&self) -> i64 {
         self.fingerprint.time_us.map_or(self.arrived_us, |it| it.min(self.arrived_us))

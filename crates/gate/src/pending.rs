@@ -216,12 +216,12 @@ impl Pending {
 
     /// Whether an agent will tell what has become of the switch's changes.
     pub(crate) fn confirms<T>(&self, switch: SwitchId, view: &View<T>) -> bool {
-        self.router(switch, view).is_some_and(|it| it.agent != Agent::Old)
-            && view.sequencer.reports_progress(switch)
+        self.may_confirm(switch, view) && view.sequencer.reports_progress(switch)
     }
 
-    pub(crate) fn has_had_an_agent(&self, switch: SwitchId) -> bool {
-        self.routers.contains_key(&switch)
+    /// The same, or it will once it runs again.
+    pub(crate) fn may_confirm<T>(&self, switch: SwitchId, view: &View<T>) -> bool {
+        self.router(switch, view).is_some_and(|it| it.agent != Agent::Old)
     }
 
     /// Says whether the progress counts. An agent's doesn't if it may rest on a report whose `seq` another

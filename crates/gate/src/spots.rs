@@ -105,6 +105,10 @@ impl Spot {
                     .into()
             }
             (BlindCause::Held, Some(seq)) => format!("its report with seq {seq} is held"),
+            (BlindCause::Clash, Some(hopcheck_model::Seq(0))) => {
+                "the change that ended its last blind spot was undone, or one was installed after it had \
+                 left the record; it needs a resync".into()
+            }
             (BlindCause::Clash, Some(seq)) => format!(
                 "its report with seq {seq} clashed with another, or came ahead of one that did; it \
                  needs those ops under a new seq, or a resync"
@@ -140,7 +144,13 @@ impl Spots {
 
     pub fn status(&self, switch: SwitchId, network: &Network) -> Option<BlindSpot> {
         let (spot, switch) = (self.0.get(&switch)?, network.switch_name(switch).clone());
-        Some(BlindSpot { switch, why: spot.why(), cause: spot.cause, since_us: spot.since_us })
+        Some(BlindSpot {
+            switch,
+            why: spot.why(),
+            cause: spot.cause,
+            since_us: spot.since_us,
+            known_us: Some(spot.known_us).filter(|&it| it > 0),
+        })
     }
 
     /// For `status` and alerts.

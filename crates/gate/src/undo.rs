@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hopcheck_messages::Undo;
+use hopcheck_messages::{Undo, UndoTerms};
 use hopcheck_model::{Change, Expect, Inverse, Network, Seq, Step, SwitchId, limits};
 
 use crate::candidate::Candidate;
@@ -26,7 +26,7 @@ struct Pending<T> {
     switch: SwitchId,
     seq: Seq,
     sender: Option<hopcheck_model::Name>,
-    may_expect_anything: bool,
+    terms: UndoTerms,
     /// The switch's changes that have been placed since the ledger was asked.
     later: Vec<Change>,
     inverse: Option<Inverse>,
@@ -68,7 +68,7 @@ impl<T: Clone> Gate<T> {
         id: EditId,
         switch: SwitchId,
         undo: Undo,
-        may_expect_anything: bool,
+        terms: UndoTerms,
         view: &View<T>,
     ) {
         let Undo { seq, attempt, sender, .. } = undo;
@@ -77,7 +77,7 @@ impl<T: Clone> Gate<T> {
         let (later, inverse) = Default::default();
         self.ask_for_inverse(
             id,
-            Pending { candidate, switch, seq, sender, may_expect_anything, later, inverse },
+            Pending { candidate, switch, seq, sender, terms, later, inverse },
             view,
         );
     }
@@ -125,7 +125,7 @@ impl<T: Clone> Gate<T> {
             self.ask_for_inverse(id, pending, view);
             return true;
         }
-        let Pending { candidate, switch, sender, may_expect_anything, .. } = pending;
+        let Pending { candidate, switch, sender, terms, .. } = pending;
         let Some(mut candidate) = self.unless_decided(id, candidate) else { return true };
         let (change, _) = inverse_change(inverse, view.placed_seq(switch).next(), view.network);
         let mut step = Step::from(Change { sender, ..change });
@@ -134,11 +134,13 @@ impl<T: Clone> Gate<T> {
         let name = view.network.switch_name(switch);
         let busy = || format!("the agent of {name} is busy reporting; undo this again");
         let lacked_right =
-            Expect::check_locals(&step.changes).err().filter(|_| !may_expect_anything);
+            Expect::check_locals(&step.changes).err().filter(|_| !terms.may_expect_anything);
         let problem = lacked_right.map(String::from).or_else(|| problem_with(&step, view));
         match problem.or_else(|| is_amid_a_burst.then(busy)) {
             Some(problem) => self.refuse(candidate, problem, view),
             None => {
+                let inverse = (switch, step.changes[0].seq);
+                self.installs.unsure_undos.extend((!terms.is_not_installed).then_some(inverse));
                 candidate.step = Arc::new(step);
                 self.place(vec![(candidate, None)], view);
             }

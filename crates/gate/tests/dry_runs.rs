@@ -31,6 +31,7 @@ fn a_dry_run_is_asked_of_every_shard_if_its_cut_has_a_new_tunnel_to_its_prefix()
         network: &network,
         targets: &Targets::default(),
         waivers_of: &|_| Vec::new(),
+        waivers: &[],
         blind: &blind,
         step_at: &|_| unreachable!("all is committed"),
     };

@@ -1,6 +1,9 @@
 // What the panel shows is named in the page's address, so that it can be reloaded and shared.
 
+import { NoAnswer, sleep } from "./api.js";
 import { clearPanel, onWitnessChosen, showProblem } from "./panel.js";
+
+const RETRY_MS = 2000;
 
 const openers = new Map();
 let [openings, log, onKnown] = [0, null, null];
@@ -61,7 +64,13 @@ export function showAddressed() {
     if (name) await mustBeKept(name, fields);
     if (isWanted()) await openers.get(show)?.(fields, isWanted);
   };
-  open().catch((error) => isWanted() && showProblem(error));
+  const fail = async (error) => {
+    if (!isWanted()) return;
+    showProblem(error);
+    await sleep(RETRY_MS);
+    if (error instanceof NoAnswer) open().catch(fail);
+  };
+  open().catch(fail);
 }
 
 export function show(kind, fields) {

@@ -7,13 +7,25 @@ export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 const exactly = (_, value, { source } = {}) =>
   typeof value === "number" && source && Math.abs(value) > Number.MAX_SAFE_INTEGER ? JSON.rawJSON(source) : value;
 
+/** A failure that may pass. */
+export class NoAnswer extends Error {}
+
 /** The lines of an answer. */
 export async function get(path, query = {}, patienceMs = 60_000) {
   const given = Object.entries(query).filter(([, value]) => (value ?? "") !== "");
   const signal = AbortSignal.timeout(patienceMs);
-  const response = await fetch(`v1/${path}?${new URLSearchParams(given)}`, { signal });
-  if (!response.ok) throw new Error((await response.json()).error);
-  const lines = (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line, line.includes('"meta":') ? exactly : undefined));
+  const lose = (error) => {
+    throw new NoAnswer(signal.aborted ? `Nothing came within ${patienceMs / 1000} s` : error.message);
+  };
+  const response = await fetch(`v1/${path}?${new URLSearchParams(given)}`, { signal }).catch(lose);
+  const text = await response.text().catch(lose);
+  if (!response.ok) {
+    // A load balancer answers in its own words.
+    const isOurs = response.headers.get("content-type")?.includes("json");
+    const Failure = [502, 503, 504].includes(response.status) ? NoAnswer : Error;
+    throw new Failure(isOurs ? JSON.parse(text).error : `HTTP status ${response.status}`);
+  }
+  const lines = text.split("\n").filter(Boolean).map((line) => JSON.parse(line, line.includes('"meta":') ? exactly : undefined));
   // The page learns of a restore from the status, and keeps no position across one.
   return lines.filter((it) => path !== "watch" || !it.restored);
 }

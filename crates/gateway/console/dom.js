@@ -68,5 +68,11 @@ export function asPlace(text, isEnd = false) {
   return day && !isNaN(local) ? local.toISOString().replace(".000", part ?? rest[2]) : text;
 }
 
-/** A list stands still while someone is about to choose from it. */
-export const isInUse = (list) => list.matches(":hover, :has(:focus-visible)");
+const CHOOSING_MS = 10_000;
+let usedMs = -Infinity;
+for (const sort of ["pointermove", "pointerdown", "wheel", "keydown"]) {
+  addEventListener(sort, () => (usedMs = performance.now()), { passive: true });
+}
+
+/** A list stands still while someone is about to choose from it. A pointer that merely rests there doesn't count. */
+export const isInUse = (list) => performance.now() - usedMs < CHOOSING_MS && list.matches(":hover, :has(:focus-visible)");

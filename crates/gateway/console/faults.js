@@ -70,11 +70,11 @@ async function livesOf(id) {
   return { lives: lines.filter((it) => it.id), gaps: gapsIn(lines) };
 }
 
-/** A fault is shown as cleared only on the cluster's sure word, from a list that lacks nothing. */
+/** A fault is shown as cleared only from a list that lacks nothing. `unsure` is about the date and the blame. */
 function stateOf(fault, gaps, last) {
   if (fault && !fault.cleared) return ["open", "bad"];
   if (!fault && !gaps && last.beyond_audit) return ["no longer listed", "doubt"];
-  return fault && !gaps && !fault.cleared.unsure ? ["cleared", "good"] : ["can't tell", "doubt"];
+  return fault && !gaps ? ["cleared", "good"] : ["can't tell", "doubt"];
 }
 
 /** An audit may move an opening back, so a life is named by any position in it. */
@@ -135,7 +135,8 @@ export function startFaults(latestStatus) {
     const gaps = [whyFaultsAreUnknown(latestStatus()), gapsIn(lines)].filter(Boolean).join(", and ");
     const hasSome = lines.some(isFault);
     note.textContent = [
-      problem && `Out of date: ${problem}`,
+      problem && `Out of date: ${problem}.`,
+      !hasSome && latestStatus()?.open_faults && "Asking again, since the cluster counts some.",
       gaps && `There may be ${hasSome ? "more" : "some"}, since ${gaps}.`,
       listed !== drawn() && "Paused while in use, and out of date.",
     ].filter(Boolean).join(" ");
@@ -146,7 +147,9 @@ export function startFaults(latestStatus) {
     [lines, problem] = [await get("faults", { quick: true, limit: limit + 1 }), ""];
     if (isAsked || !isInUse(list)) {
       const faults = lines.filter(isFault);
+      const focused = [...list.children].findIndex((it) => it.contains(document.activeElement));
       list.replaceChildren(...faults.slice(0, limit).map(row));
+      list.children[focused]?.firstChild.focus({ preventScroll: true });
       if (faults.length > limit) list.append(listRow(badge("more", "doubt"), "List narrower ones", "", more));
       listed = drawn();
     }

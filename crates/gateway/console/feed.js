@@ -3,6 +3,7 @@
 
 import { get, keep, search } from "./api.js";
 import { badge, byId, count, isInUse, listRow } from "./dom.js";
+import { nameOf, review } from "./standing.js";
 import { verdictRow } from "./verdicts.js";
 
 const [SAFE_KEPT, OTHERS_KEPT, PAGE] = [100, 3000, 1000];
@@ -13,36 +14,21 @@ const ALL_SHOWN = 20;
 
 let othersKept = OTHERS_KEPT;
 
-function row(entry) {
-  const item = verdictRow(entry);
-  item.dataset.position = entry.position;
-  if (entry.result && !entry.turned_down) item.dataset.change = nameOf(entry);
-  return item;
-}
-
-const nameOf = (entry) => JSON.stringify(entry.switch ? [entry.switch, entry.seq] : (entry.edit ?? entry.position));
-
-/** A notice may alter how its change stands, which the cluster is asked again. */
-async function review(list, notices) {
-  const names = new Set(notices.map(nameOf));
-  for (const item of [...list.children].filter((it) => names.has(it.dataset.change))) {
-    const { position, change } = item.dataset;
-    item.classList.remove("safe");
-    item.querySelector(".badge").replaceWith(badge("see notice", "doubt"));
-    const { found } = await search({ from: position, until: position, limit: 10_000 });
-    item.replaceWith(...found.filter((it) => nameOf(it) === change).map(row));
-  }
-}
+const row = (entry) => verdictRow(entry);
 
 /** They take no position, so no watch has them. Each goes above the position that it was judged on. Returns the last one's number. */
 async function addTurnedDown(list, seen, through) {
-  const { found } = await search({ turned_down: true, from: seen + 1, limit: ALL_SHOWN });
+  const { found, next } = await search({ turned_down: true, from: seen + 1, limit: PAGE });
   for (const entry of found.reverse()) {
     if (entry.position > through) break;
     const below = [...list.children].find((it) => !(Number(it.dataset.position) > entry.position));
-    list.insertBefore(row(entry), below ?? null);
+    const item = list.insertBefore(row(entry), below ?? null);
+    if (next && entry === found[0]) {
+      item.after(listRow(badge("gap", "doubt"), "Earlier turned-down changes aren't listed: search for them", ""));
+    }
     seen = entry.turned_down;
   }
+  trim(list);
   return seen;
 }
 
@@ -76,8 +62,11 @@ function trim(list) {
   first.replaceWith(gapRow(1, Number(first.dataset.position)));
 }
 
-/** `latestStatus` returns the same object until there is a newer one. */
-export function startFeed(latestStatus) {
+/**
+ * `latestStatus` returns the same object until there is a newer one. `onNotices` gets the names of the changes that
+ * notices have come for, and whether any may have been skipped.
+ */
+export function startFeed(latestStatus, onNotices) {
   const list = byId("feed");
   byId("hide-safe").onchange = (event) => list.classList.toggle("hide-safe", event.target.checked);
   let [through, noticesSeen, turnedDown, used] = [null, 0, 0, null];
@@ -98,8 +87,9 @@ export function startFeed(latestStatus) {
     if (gap) list.prepend(gap);
     for (const entry of fresh) list.prepend(row(entry));
     trim(list);
-    await review(list, fresh.filter((it) => !it.result));
-    if (gap) await gap.fill();
+    const names = new Set(fresh.filter((it) => !it.result).map(nameOf));
+    onNotices(names, gap && behind === MOST_BEHIND);
+    await Promise.all([review(list, names, (item, entry) => item.replaceWith(row(entry))), gap && gap.fill()]);
   };
   keep(100, async () => {
     const status = latestStatus();

@@ -22,9 +22,13 @@ function summarise(status) {
   const down = status.nodes.filter((node) => !node.up).map((node) => node.name);
   if (status.base === "loading") return ["Loading a base", "doubt"];
   if (!status.ready) return ["Not ready", "bad"];
-  if (paging) return [`Ready, and paging for ${count(paging)} ${paging > 1 ? "faults" : "fault"}`, "bad"];
-  if (down.length) return [`Ready, with ${down.join(", ")} down`, "doubt"];
-  if (status.webhooks.some((it) => it.failure && !it.former)) return ["Ready, but a webhook isn't taking alerts", "bad"];
+  const isMute = status.webhooks.some((it) => it.failure && !it.former);
+  const troubles = [
+    paging && `and paging for ${count(paging)} ${paging > 1 ? "faults" : "fault"}`,
+    down.length && `with ${down.join(", ")} down`,
+    isMute && "but a webhook isn't taking alerts",
+  ].filter(Boolean);
+  if (troubles.length) return [`Ready, ${troubles.join(", ")}`, paging || isMute ? "bad" : "doubt"];
   return status.redundant ? ["Healthy", "good"] : ["Ready, short of replicas", "doubt"];
 }
 

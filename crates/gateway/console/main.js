@@ -8,8 +8,7 @@ import { startWaits } from "./waits.js";
 
 startWaits();
 const latestStatus = startHealth();
-startFeed(latestStatus);
+startFeed(latestStatus, startHistory(latestStatus));
 startFaults(latestStatus);
-startHistory();
 startTrace();
 showAddressed();

@@ -114,6 +114,7 @@ export function clearPanel(isLoading) {
 }
 
 export function showProblem(error) {
+  const isNews = byId("witness-title").firstChild.textContent !== "not shown";
   showHeading(error.message, ["not shown", "doubt"]);
-  showWitnesses([]);
+  showWitnesses([], null, isNews);
 }

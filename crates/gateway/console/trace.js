@@ -11,6 +11,18 @@ const DRAWN_TOGETHER = 4;
 /** Such a time takes in the changes of that second. */
 const NAMES_A_SECOND = /:\d\d:\d\d$/;
 
+/** What the form's field for the position says of a query. It also names the states that have none. */
+function textOf({ position, turned_down, late_finding, late_index }) {
+  if (turned_down) return `turned down ${turned_down}`;
+  return late_finding ? `late finding ${late_finding}${late_index ? `.${late_index}` : ""}` : position;
+}
+
+function stateOf(text) {
+  const [, turned_down, late_finding, late_index] = text.match(/^(?:turned down (\d+)|late finding (\d+)(?:\.(\d+))?)$/) ?? [];
+  const position = turned_down || late_finding ? "" : asPlace(text, NAMES_A_SECOND.test(text));
+  return { position, turned_down, late_finding, late_index };
+}
+
 function showTrace({ position, header, complete, too_complex: tooComplex, paths, unmodelled = [], blind_spots: blind = [] }, asked) {
   const delivered = paths.filter((path) => path.end === "delivered");
   const failed = paths.filter((path) => path.end !== "delivered");
@@ -51,11 +63,12 @@ export function startTrace() {
   form.onsubmit = (event) => {
     event.preventDefault();
     const fields = fieldsOf(form);
-    show("trace", { ...fields, position: asPlace(fields.position, NAMES_A_SECOND.test(fields.position)) });
+    show("trace", { ...fields, ...stateOf(fields.position) });
   };
   onRetrace((fields) => show("trace", fields));
   onShow("trace", async ({ pinned, blind, ends, intent, ...query }, isWanted) => {
-    for (const input of form.querySelectorAll("input")) input.value = query[input.name] ?? "";
+    const fields = { ...query, position: textOf(query) };
+    for (const input of form.querySelectorAll("input")) input.value = fields[input.name] ?? "";
     problem.textContent = "";
     const [trace] = await get("trace", { ...query, position: pinned ?? query.position }).catch((error) => {
       if (isWanted()) problem.textContent = error.message;

@@ -1,10 +1,12 @@
 // A verdict or a late finding, as a row of a list and in the panel.
 
 import { onShow, show } from "./address.js";
-import { get, search } from "./api.js";
+import { get, search, sleep } from "./api.js";
 import { badge, count, exactTime, html, listRow, words } from "./dom.js";
 import { showHeading, showWitnesses } from "./panel.js";
+import { mark } from "./standing.js";
 
+const REFRESH_MS = 2000;
 const TONES = { safe: "good", expected: "doubt", unknown: "doubt", unsafe: "bad" };
 
 /** A line of the history has the cluster's word on its verdict and all its notices. One of a watch is only a verdict. */
@@ -46,7 +48,7 @@ export function verdictRow(entry, note = count(entry.position)) {
   const [word, tone] = label(entry);
   const item = listRow(badge(word, tone), what, note, () => open(entry));
   item.classList.toggle("safe", word === "safe");
-  return item;
+  return mark(item, entry);
 }
 
 /** A found change's late findings and other notices, as a watch has them. */
@@ -74,12 +76,11 @@ function titleOf(entry) {
 }
 
 /** The fields of a trace of the very state that had the entry's witnesses. */
-function stateOf({ turned_down, late, audit, position }) {
-  return turned_down ? { turned_down } : late && !audit ? { late_finding: position } : { position };
+function stateOf({ turned_down, late, audit, position, late_index }) {
+  return turned_down ? { turned_down } : late && !audit ? { late_finding: position, late_index } : { position };
 }
 
-function showEntry(entry) {
-  if (!entry) throw new Error("The cluster doesn't have this, or no longer does.");
+function showFacts(entry) {
   const { left_out } = entry;
   const listed = [...(entry.edits ?? []), ...(entry.ops ?? [])].map((it) => JSON.stringify(it));
   const [word, tone] = label(entry);
@@ -96,22 +97,42 @@ function showEntry(entry) {
     ["Operations", listed.length && html("pre", {}, listed.join("\n"))],
     ["Left out", left_out && `${count(left_out)} operations or witnesses`],
   ]);
+}
+
+function showEntry(entry) {
+  if (!entry) throw new Error("The cluster doesn't have this, or no longer does.");
+  showFacts(entry);
   showWitnesses(witnessesOf(entry), stateOf(entry));
 }
 
 const isOf = (fields) => (entry) => !fields.seq || (entry.switch === fields.switch && `${entry.seq}` === fields.seq);
 
-onShow("verdict", async (fields, isWanted) => {
+async function findVerdict(fields) {
   const [at, turned_down] = [fields.turned_down ?? fields.position, "turned_down" in fields];
   const { found } = await search({ from: at, until: at, switch: fields.switch, turned_down, limit: 10_000 });
   if (fields.time && found.some((it) => it.time !== fields.time)) {
     throw new Error("This link names a turned-down change, which a restore has since lost.");
   }
-  if (isWanted()) showEntry(found.find(isOf(fields)));
+  return found.find(isOf(fields));
+}
+
+/** A notice about a recorded change may come at any time. */
+onShow("verdict", async (fields, isWanted) => {
+  let shown = await findVerdict(fields);
+  if (isWanted()) showEntry(shown);
+  while (isWanted() && !shown.turned_down) {
+    await sleep(REFRESH_MS);
+    const entry = isWanted() && !document.hidden && (await findVerdict(fields).catch(() => null));
+    // Drawing the same text again would undo a selection in it.
+    if (!entry || !isWanted() || JSON.stringify(entry) === JSON.stringify(shown)) continue;
+    (entry.result === shown.result ? showFacts : showEntry)(entry);
+    shown = entry;
+  }
 });
 
 onShow("notice", async (fields, isWanted) => {
   const query = { from: fields.position, until: fields.position, safe_per_second: 0 };
   const entries = await get("watch", query, 5000);
-  if (isWanted()) showEntry(entries.filter((it) => !it.result && (fields.sort ?? sortOf(it)) === sortOf(it)).findLast(isOf(fields)));
+  const notice = entries.filter((it) => !it.result && (fields.sort ?? sortOf(it)) === sortOf(it)).findLast(isOf(fields));
+  if (isWanted()) showEntry(notice && { ...notice, late_index: entries.filter((it) => it.late).indexOf(notice) });
 });

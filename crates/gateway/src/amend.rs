@@ -81,11 +81,7 @@ impl Questions {
             };
             Some(json(&Verdict { switch: Some(switch.clone()), ..verdict }))
         };
-        let request = if self.must_narrow_undos().await {
-            Request::NarrowUndo(undo)
-        } else {
-            Request::Undo(undo)
-        };
+        let request = self.undo_request(undo, request.not_installed).await;
         self.ask(request, move |_, all| all.into_iter().filter_map(&verdict).collect()).await
     }
 

@@ -175,6 +175,7 @@ impl Hopcheck for Service {
 
     async fn submit(&self, request: Request<Streaming<SubmitRequest>>) -> Answer<SubmitResponse> {
         let peer = peer(&request);
+        peer.check_meant_log().await?;
         let requests = peer.upload.clone().by_message(request.into_inner());
         Ok(Response::new(peer.submit(requests).boxed()))
     }

@@ -11,6 +11,7 @@ use hopcheck_messages::{TrustOrder, TrustTerm};
 use hopcheck_model::json::Json;
 use hopcheck_model::limits::INTENTS_BYTES;
 use hopcheck_model::{Change, Name, Network, Op, Position, Seq, SwitchId};
+use hopcheck_net::Format;
 use tonic::Status;
 
 use crate::questions::{Broken, Lines, Questions, json, network_line};
@@ -48,7 +49,12 @@ impl Questions {
         {
             [at, None, None] => at.map(TraceOf::Cut),
             [None, number, None] => number.map(TraceOf::TurnedDown),
-            [None, None, at] => at.map(TraceOf::LateFinding),
+            [None, None, Some(at)] => Some(match request.late_index {
+                Some(index) if self.format().await >= Format::SECOND => {
+                    TraceOf::NthLateFinding(at, index)
+                }
+                _ => TraceOf::LateFinding(at),
+            }),
             _ => {
                 let problem = "give only one of `position`, `turned_down` and `late_finding`";
                 return Err(Status::invalid_argument(problem));

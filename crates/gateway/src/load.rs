@@ -18,6 +18,8 @@ use crate::questions::{Broken, Questions};
 
 const LISTED_BAD_LINES: usize = 100;
 const MOST_THREADS: usize = 16;
+/// A load that wasn't announced may have lain unread, with its client's hang-up behind it. This is time to read that far.
+const HANG_UP_WAIT: std::time::Duration = std::time::Duration::from_millis(500);
 
 impl Questions {
     /// With an `announced` id, this returns once the leader has noted which base the load may replace.
@@ -51,6 +53,11 @@ impl Questions {
         // The leader's network comes ahead of its first reply.
         replies.next().await?;
         drop(opening);
+        if first.as_ref().is_some_and(|it| it.index == 0)
+            && tokio::time::timeout(HANG_UP_WAIT, out.closed()).await.is_ok()
+        {
+            return Ok(());
+        }
         let mut durable = 0;
         let network = replies.network.clone();
         let parse_aside = move |request| {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use futures::future::{OptionFuture, pending};
 use futures::stream::{BoxStream, StreamExt};
-use hopcheck_messages::{self as message, Inquiry, REQUEST_SERVICE, Reply, Request};
+use hopcheck_messages::{
+    self as message, Inquiry, REQUEST_SERVICE, Reply, Request, Undo, UndoTerms,
+};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Position};
 use hopcheck_net::{Caller, Format, LinkError, Retention, Transport, unix_s};
@@ -126,15 +128,24 @@ impl Questions {
         }
     }
 
-    /// Whether the caller lacks a right that an inverse may need, and every leader can be told so.
-    pub async fn must_narrow_undos(&self) -> bool {
-        while self.caller.as_ref().is_some_and(|it| !it.access.may_expect_anything()) {
+    /// With its terms, if every leader can be told them.
+    pub async fn undo_request(&self, undo: Undo, is_not_installed: bool) -> Request {
+        let may_expect_anything =
+            self.caller.as_ref().is_none_or(|it| it.access.may_expect_anything());
+        match self.format().await >= Format::SECOND {
+            true => Request::UndoOnTerms(undo, UndoTerms { may_expect_anything, is_not_installed }),
+            false => Request::Undo(undo),
+        }
+    }
+
+    /// The cluster's, once a node has told of it.
+    pub async fn format(&self) -> Format {
+        loop {
             match self.transport.releases().heard_format() {
-                Some(format) => return format >= Format::SECOND,
+                Some(format) => return format,
                 None => tokio::time::sleep(BEAT).await,
             }
         }
-        false
     }
 
     pub fn sender(&self) -> Option<hopcheck_model::Name> {

@@ -2,11 +2,15 @@
 //!
 //! Gated steps are one submission, and each is sent only once the one before is known to be recorded. Steps of
 //! reports are all sent, since their switches have them whatever became of the others.
+//!
+//! Each step has the whole deadline, from its turn. With one for the file, a retry would spend it on the steps that
+//! are recorded already. After a step that is still undecided then, the rest get `deadline` at once.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::channel::mpsc;
+use futures::stream::BoxStream;
+use futures::{FutureExt, SinkExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
 use hopcheck_api::{Change, Heading, SubmitRequest, Verdict};
 use hopcheck_messages::Attempt;
 use hopcheck_model::Reason;
@@ -14,7 +18,8 @@ use hopcheck_model::json::{split_into_steps, step_of};
 use tonic::Status;
 
 use crate::call;
-use crate::core::{LineVerdict, Mode, Settings};
+use crate::core::{LineVerdict, Mode, Response, Settings};
+use crate::withheld::Withheld;
 use crate::worker::Worker;
 
 /// How many recorded steps may wait for their verdicts while later ones are sent.
@@ -32,7 +37,21 @@ pub(crate) async fn verdicts(
     changes: Vec<Change>,
     offset: u64,
 ) -> Result<Vec<LineVerdict>, Status> {
-    let due_us = settings.deadline_us.map(|it| it.saturating_add(worker.now_us()));
+    let (verdicts, (open, rests)) = (Withheld::default(), mpsc::channel(0));
+    let sending = send((&worker, &settings), changes, offset, &verdicts, open);
+    let reading =
+        rests.map(Ok).try_for_each_concurrent(MOST_OPEN, |it| verdicts.gather(it)).boxed();
+    verdicts.until(future::try_join(sending, reading).map_ok(drop), (&worker, &settings)).await
+}
+
+/// Gives each step's further responses to `open`, once it is recorded.
+async fn send(
+    (worker, settings): (&Arc<Worker>, &Settings),
+    changes: Vec<Change>,
+    offset: u64,
+    verdicts: &Withheld,
+    mut open: mpsc::Sender<BoxStream<'static, Result<Response, Status>>>,
+) -> Result<(), Status> {
     let split = move || {
         Vec::from_iter(split_into_steps(&changes, |it| &it.json).into_iter().map(Vec::from))
     };
@@ -47,21 +66,16 @@ pub(crate) async fn verdicts(
         Mode::Record | Mode::RecordStep => Mode::RecordStep,
         Mode::IfSafe | Mode::Atomic => Mode::Atomic,
     };
-    let (mut verdicts, mut open, mut line, mut may_go_on) =
-        (Vec::new(), VecDeque::new(), offset + 1, true);
-    for (index, changes) in steps.into_iter().enumerate() {
-        let deadline_us = due_us.map(|it| it.saturating_sub(worker.now_us()));
-        if deadline_us == Some(0) && index > 0 {
-            verdicts.extend(changes.iter().map(|it| left_open(it, Reason::Deadline)));
-            continue;
-        } else if !may_go_on {
-            verdicts.extend(changes.iter().map(|it| left_open(it, Reason::Held)));
+    let (mut line, mut stopped_for) = (offset + 1, None);
+    for changes in steps {
+        if let Some(reason) = stopped_for {
+            verdicts.extend(changes.iter().map(|it| left_open(it, reason)));
             continue;
         }
-        let (attempt, due) = (Attempt { line, ..settings.attempt }, verdicts.len() + changes.len());
+        let due_us = settings.deadline_us.map(|it| it.saturating_add(worker.now_us()));
+        let attempt = Attempt { line, ..settings.attempt };
         line += changes.len() as u64;
-        let own =
-            Settings { mode, attempt, deadline_us, acks: mode == Mode::Atomic, ..settings.clone() };
+        let own = Settings { mode, attempt, acks: true, ..settings.clone() };
         let request = SubmitRequest { changes, ..SubmitRequest::default() };
         let mut responses = call::answer(worker.clone(), own, stream::iter([Ok(request)])).boxed();
         // The verdict of a step that is sent again may wait for the later one that has replaced it.
@@ -70,18 +84,16 @@ pub(crate) async fn verdicts(
             is_recorded = !response.rest.acks.is_empty();
             verdicts.extend(response.verdicts);
         }
-        may_go_on = is_recorded || mode == Mode::RecordStep;
-        if verdicts.len() < due {
-            open.push_back(responses.map_ok(|it| it.verdicts).try_concat());
-        }
-        for oldest in open.drain(..open.len().saturating_sub(MOST_OPEN)) {
-            verdicts.extend(oldest.await?);
+        stopped_for = match due_us {
+            _ if is_recorded => None,
+            Some(due_us) if due_us <= worker.now_us() => Some(Reason::Deadline),
+            _ => (mode != Mode::RecordStep).then_some(Reason::Held),
+        };
+        if is_recorded {
+            open.send(responses).await.expect("they are read for as long as this runs");
         }
     }
-    for rest in open {
-        verdicts.extend(rest.await?);
-    }
-    Ok(verdicts)
+    Ok(())
 }
 
 fn left_open(change: &Change, reason: Reason) -> LineVerdict {

@@ -141,4 +141,6 @@ pub enum TraceOf {
     TurnedDown(Position),
     /// By where it stands.
     LateFinding(Position),
+    /// And by how many stand there before it. It needs the second format.
+    NthLateFinding(Position, u32),
 }

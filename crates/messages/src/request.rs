@@ -68,6 +68,8 @@ pub enum Request {
     RaiseFormat(u32),
     /// An undo whose sender may declare no blanket local prefixes. It needs the second format.
     NarrowUndo(Undo),
+    /// It needs the second format too. The other two say that the change wasn't installed.
+    UndoOnTerms(Undo, UndoTerms),
 }
 
 impl Request {
@@ -80,6 +82,7 @@ impl Request {
             | Self::Retire { .. }
             | Self::Undo(_)
             | Self::NarrowUndo(_)
+            | Self::UndoOnTerms(..)
             | Self::RaiseFormat(_) => true,
             Self::Inquire(it) => {
                 matches!(it, Declare { .. } | Waivers(Some(_)) | Alerts(Some(_)) | Trust(_))
@@ -192,6 +195,20 @@ pub struct Undo {
     /// As in an [`EditFile`].
     pub attempt: u64,
     pub sender: Option<hopcheck_model::Name>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct UndoTerms {
+    /// Its sender may declare blanket local prefixes.
+    pub may_expect_anything: bool,
+    /// Its sender says so of the change. That counts only from the change's own sender.
+    pub is_not_installed: bool,
+}
+
+impl UndoTerms {
+    pub fn not_installed(may_expect_anything: bool) -> Self {
+        Self { may_expect_anything, is_not_installed: true }
+    }
 }
 
 /// A file of topology edits, perhaps with changes among them, which is one step.

@@ -42,7 +42,7 @@ impl Local {
     /// Whether it is left over from a link whose subnet now serves hosts: its switch sends it out of
     /// a live edge port by this route.
     pub fn is_outdated_by(&self, edge_route: Prefix) -> bool {
-        self.is_link && self.dst == edge_route
+        self.is_link && self.dst == edge_route && !self.id.starts_with(CONTAINER_ID_BEGINS)
     }
 
     /// Whether a route is so wide that it may hold addresses which aren't its switch's own.
@@ -83,6 +83,8 @@ impl Tables {
 ///
 /// On a switch that declares its interfaces, a subnet is a link's only while a linked port has it.
 /// Otherwise it counts as one that isn't announced, whose loss is a fault.
+///
+/// If a link joins two VRFs, its far end delivers the subnet for both. So it shares the near end's declaration.
 #[derive(Clone, Debug, Default)]
 pub struct LocalPrefixes {
     network: Arc<Network>,
@@ -93,7 +95,8 @@ pub struct LocalPrefixes {
     by_prefix: BTreeMap<(VrfId, Prefix), Vec<Declaration>>,
 }
 
-type Declaration = (SwitchId, Arc<Local>);
+/// The switch for which it counts comes first, and the one that made it last.
+type Declaration = (SwitchId, Arc<Local>, SwitchId);
 
 impl LocalPrefixes {
     pub fn new(network: Arc<Network>) -> Self {
@@ -106,8 +109,9 @@ impl LocalPrefixes {
             Op::SetLocal(new) => self.insert(switch, new.clone()),
             Op::DeleteLocal { id } => self.remove(switch, id),
             Op::SetInterfaces(all) => {
-                self.interfaces.insert(switch, all.clone());
+                let old = self.interfaces.insert(switch, all.clone()).unwrap_or_default();
                 self.review(switch);
+                old.iter().chain(&**all).for_each(|port| self.review_far_end(switch, port));
             }
             _ => {}
         }
@@ -137,6 +141,37 @@ impl LocalPrefixes {
             .for_each(|it| self.insert(switch, it));
     }
 
+    /// Only its declarations of this port's subnets.
+    fn review_far_end(&mut self, switch: SwitchId, port: &Interface) {
+        let Some((peer, _)) = self.far_end(switch, &port.name) else { return };
+        let all = self.by_id.range((peer, Name::default())..).take_while(|it| it.0.0 == peer);
+        let shared = all.map(|it| it.1).filter(|it| has_subnet(port, it.dst));
+        Vec::from_iter(shared.cloned()).into_iter().for_each(|it| self.insert(peer, it));
+    }
+
+    /// `None` too if no link can join two VRFs.
+    fn far_end(&self, switch: SwitchId, port: &Name) -> Option<(SwitchId, &Name)> {
+        (self.network.vrf_slots() > 1 && self.network.has_switch(switch)).then_some(())?;
+        match self.network.switch(switch).ports.get(port)? {
+            Port::Link { peer, peer_port } => Some((*peer, peer_port)),
+            Port::Edge => None,
+        }
+    }
+
+    /// The switches that have a link's subnet on their end of it, in another VRF.
+    fn sharers(&self, switch: SwitchId, local: &Local) -> Vec<SwitchId> {
+        let ports = |switch| self.interfaces.get(&switch).into_iter().flat_map(|it| it.iter());
+        let sharer = |near: &Interface| {
+            let (peer, name) = self.far_end(switch, &near.name)?;
+            let far = ports(peer).find(|it| it.name == *name && has_subnet(it, local.dst))?;
+            (near.vrf == *self.network.vrf_name(local.vrf) && far.vrf != near.vrf).then_some(peer)
+        };
+        ports(switch)
+            .filter(|it| local.is_link && has_subnet(it, local.dst))
+            .filter_map(sharer)
+            .collect()
+    }
+
     fn insert(&mut self, switch: SwitchId, new: Arc<Local>) {
         self.remove(switch, &new.id);
         let counted = match new.is_link && self.lacks_a_link(switch, &new) {
@@ -144,7 +179,9 @@ impl LocalPrefixes {
             false => new.clone(),
         };
         if self.network.has_switch(switch) {
-            self.by_prefix.entry((new.vrf, new.dst)).or_default().push((switch, counted));
+            let all = [switch].into_iter().chain(self.sharers(switch, &counted));
+            let alike = self.by_prefix.entry((new.vrf, new.dst)).or_default();
+            alike.extend(all.map(|it| (it, counted.clone(), switch)));
         }
         self.by_id.insert((switch, new.id.clone()), new);
     }
@@ -152,7 +189,7 @@ impl LocalPrefixes {
     fn remove(&mut self, switch: SwitchId, id: &Name) {
         let Some(old) = self.by_id.remove(&(switch, id.clone())) else { return };
         let alike = self.by_prefix.entry((old.vrf, old.dst)).or_default();
-        alike.retain(|it| it.0 != switch || it.1.id != *id);
+        alike.retain(|it| it.2 != switch || it.1.id != *id);
         if alike.is_empty() {
             self.by_prefix.remove(&(old.vrf, old.dst));
         }
@@ -203,7 +240,7 @@ impl LocalPrefixes {
         });
         let last = Prefix::host(dst.family(), dst.last());
         let inside = self.by_prefix.range((vrf, dst)..=(vrf, last)).map(|(_, alike)| alike);
-        around.chain(inside).flatten().map(|(switch, local)| (*switch, &**local))
+        around.chain(inside).flatten().map(|(switch, local, _)| (*switch, &**local))
     }
 
     /// The declarations in a prefix that hold although a switch which doesn't share them delivers
@@ -265,4 +302,8 @@ impl LocalPrefixes {
     pub fn holding(&self, header: &Header) -> impl Iterator<Item = &Local> {
         self.overlapping(header.vrf, Prefix::host(header.family, header.dst))
     }
+}
+
+fn has_subnet(port: &Interface, subnet: Prefix) -> bool {
+    port.addresses.iter().any(|it| it.subnet() == subnet)
 }

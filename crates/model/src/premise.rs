@@ -5,6 +5,7 @@
 //! effect at all, and one that is broken stands for an unmodelled rule.
 
 mod exits;
+mod flush;
 mod lowered;
 
 use std::collections::{BTreeMap, BTreeSet};

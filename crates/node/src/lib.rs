@@ -9,6 +9,7 @@ mod process;
 mod verifier;
 
 pub use admin::order;
+pub use hopcheck_engine::contained_panics;
 pub use log_node::{
     Kept, Listed, check_format_of, cluster_named_in, drill_mark, has_webhooks, kept_by, lost_lines,
     run_log, run_log_with,

@@ -65,7 +65,9 @@ impl Cut {
         let checks_routes = premises.bear_on_routes() || !exits.is_empty();
         let by_routes = places.into_iter().take_while(move |_| checks_routes).flat_map(move |at| {
             let route = routes.longest(at.0, at.1);
-            let taken = route.and_then(|(dst, it)| exits.taken_by_route((at.0, dst), it, groups));
+            let own = |dst| Some(routes.longest(at.0, dst).filter(|it| it.0 == dst)?.1.clone());
+            let taken =
+                route.and_then(|(dst, it)| exits.taken_by_route((at.0, dst), it, groups, own));
             premises.broken_at(at, route, groups).into_iter().chain(taken)
         });
         let by_ports = Premises::broken_by_ports((&self.network, switch), of);

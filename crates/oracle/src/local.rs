@@ -111,7 +111,29 @@ fn excusing(graph: &Graph, switch: SwitchId, end: End) -> Vec<Local> {
         let needs_none = table.interfaces.is_empty() || it.id.starts_with(CONTAINER_ID_BEGINS);
         Local { is_link: it.is_link && (needs_none || is_on_a_link(it)), ..Local::clone(it) }
     });
-    counted.filter(|it| it.excuses(end) && network.has_switch(switch)).collect()
+    let all = counted.chain(from_other_vrfs(graph, switch));
+    all.filter(|it| it.excuses(end) && network.has_switch(switch)).collect()
+}
+
+/// The declarations of its links' subnets that their far ends make in other VRFs.
+fn from_other_vrfs(graph: &Graph, switch: SwitchId) -> Vec<Local> {
+    let (network, mut all) = (&graph.cut.network, Vec::new());
+    for own in graph.cut.table(switch).interfaces.iter() {
+        let Some(Port::Link { peer, peer_port }) = network.switch(switch).ports.get(&own.name)
+        else {
+            continue;
+        };
+        let Table { interfaces, local, .. } = graph.cut.table(*peer);
+        for far in interfaces.iter().filter(|it| it.name == *peer_port && it.vrf != own.vrf) {
+            let is_on_both =
+                |dst| [own, far].iter().all(|it| it.addresses.iter().any(|it| it.subnet() == dst));
+            let links = local.values().filter(|it| it.is_link && is_on_both(it.dst));
+            all.extend(
+                links.filter(|it| *network.vrf_name(it.vrf) == far.vrf).map(|it| Local::clone(it)),
+            );
+        }
+    }
+    all
 }
 
 /// A link's subnet doesn't count where its switch sends just that subnet out of a live edge port.
@@ -129,7 +151,11 @@ fn declared_by(graph: &Graph, sets: &mut Sets, switch: SwitchId, declared: &[Loc
             !table.down.contains(port)
                 && graph.cut.network.switch(switch).ports.get(port) == Some(&Port::Edge)
         };
-        if local.is_link && own != Bdd::FALSE && ports.is_some_and(|it| it.iter().any(is_edge)) {
+        if local.is_link
+            && !local.id.starts_with(CONTAINER_ID_BEGINS)
+            && own != Bdd::FALSE
+            && ports.is_some_and(|it| it.iter().any(is_edge))
+        {
             let routes =
                 table.routes.overlapping(sets.block.range).map(|it| (it.0, it.0 == local.dst));
             for (headers, _) in

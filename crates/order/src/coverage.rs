@@ -5,10 +5,12 @@
 //! older copy is only less complete.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use hopcheck_model::SwitchId;
+use hopcheck_model::{Change, Seq, SwitchId};
 use serde::{Deserialize, Serialize};
 
+use crate::Stamp;
 use crate::review::Gap;
 
 /// Gaps are stored in pages of this many switches, so that news of one costs little.
@@ -33,6 +35,14 @@ impl Reached {
     }
 }
 
+/// This is a stored format. Earlier releases wrote, and read, only its first field.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GapPage {
+    pub gaps: Vec<Gap>,
+    pub silences: Vec<Gap>,
+    pub undos: Vec<(SwitchId, Seq)>,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Coverage {
     /// By switch, how far the log shows its source to have got.
@@ -41,6 +51,12 @@ pub struct Coverage {
     gaps: BTreeMap<SwitchId, Vec<Gap>>,
     /// The time of the switch's first refused report that it has yet to make up for.
     refused_us: BTreeMap<SwitchId, u64>,
+    /// From the source's last report until it was vouched for or retired. It may yet tell of that time.
+    silences: BTreeMap<SwitchId, Gap>,
+    /// The first undo that has taken a `seq` which the switch's source may be using too.
+    undos: BTreeMap<SwitchId, Seq>,
+    /// The times of the switch's resyncs in the rewind window, and of one before.
+    resyncs_us: BTreeMap<SwitchId, BTreeSet<u64>>,
     unstored_pages: BTreeSet<u32>,
 }
 
@@ -52,8 +68,10 @@ impl Coverage {
     }
 
     /// Takes back a page that [`Sequencer::poll_gaps`](crate::Sequencer::poll_gaps) gave.
-    pub fn insert_gaps(&mut self, page: &[Gap]) {
-        for &gap in page {
+    pub fn insert_gaps(&mut self, page: &GapPage) {
+        self.silences.extend(page.silences.iter().map(|&it| (it.switch, it)));
+        self.undos.extend(page.undos.iter().copied());
+        for &gap in &page.gaps {
             match gap.until_us {
                 OPEN => _ = self.refused_us.insert(gap.switch, gap.known_us),
                 _ => self.gaps.entry(gap.switch).or_default().push(gap),
@@ -61,13 +79,15 @@ impl Coverage {
         }
     }
 
-    pub(crate) fn poll_page(&mut self) -> Option<(usize, Vec<Gap>)> {
+    pub(crate) fn poll_page(&mut self) -> Option<(usize, GapPage)> {
         let page = self.unstored_pages.pop_first()?;
         let switches = SwitchId(page * PAGE)..SwitchId((page + 1) * PAGE);
         let open = self.refused_us.range(switches.clone());
         let open = open.map(|(&switch, &known_us)| Gap { switch, known_us, until_us: OPEN });
+        let silences = self.silences.range(switches.clone()).map(|it| *it.1).collect();
+        let undos = self.undos.range(switches.clone()).map(|it| (*it.0, *it.1)).collect();
         let closed = self.gaps.range(switches).flat_map(|it| it.1).copied();
-        Some((page as usize, closed.chain(open).collect()))
+        Some((page as usize, GapPage { gaps: closed.chain(open).collect(), silences, undos }))
     }
 
     pub(crate) fn reached_us(&self, switch: SwitchId) -> u64 {
@@ -94,26 +114,67 @@ impl Coverage {
         own.any(|it| it.known_us < time_us && time_us <= it.until_us)
     }
 
+    pub(crate) fn has_gap(&self, gap: Gap) -> bool {
+        self.gaps.get(&gap.switch).into_iter().flatten().any(|it| holds(it, &gap))
+    }
+
     pub(crate) fn add_gap(&mut self, gap: Gap) {
-        if gap.known_us >= gap.until_us {
-            return;
-        }
-        let holds = |a: &Gap, b: &Gap| a.known_us <= b.known_us && b.until_us <= a.until_us;
-        let own = self.gaps.entry(gap.switch).or_default();
-        if !own.iter().any(|it| holds(it, &gap)) {
+        if gap.known_us < gap.until_us && !self.has_gap(gap) {
+            let own = self.gaps.entry(gap.switch).or_default();
             own.retain(|it| !holds(&gap, it));
             own.push(gap);
             self.unstored_pages.insert(gap.switch.0 / PAGE);
         }
     }
 
-    pub(crate) fn retain_gaps(&mut self, is_kept: impl Fn(&Gap) -> bool) {
+    /// Forgets what ends outside these times.
+    pub(crate) fn retain(&mut self, kept_us: RangeInclusive<u64>) {
+        let is_kept = |it: &Gap| kept_us.contains(&it.until_us);
+        for own in self.resyncs_us.values_mut() {
+            let first_us = own.range(..kept_us.start()).next_back().copied().unwrap_or(0);
+            own.retain(|it| (first_us..=*kept_us.end()).contains(it));
+        }
+        let ended = self.silences.extract_if(.., |_, it| !is_kept(it));
+        self.unstored_pages.extend(ended.map(|(switch, _)| switch.0 / PAGE));
         self.gaps.retain(|switch, own| {
             if own.extract_if(.., |it| !is_kept(it)).count() > 0 {
                 self.unstored_pages.insert(switch.0 / PAGE);
             }
             !own.is_empty()
         });
+    }
+
+    pub(crate) fn silences(&self) -> &BTreeMap<SwitchId, Gap> {
+        &self.silences
+    }
+
+    pub(crate) fn set_silence(&mut self, silence: Gap) {
+        if self.silences.insert(silence.switch, silence) != Some(silence) {
+            self.unstored_pages.insert(silence.switch.0 / PAGE);
+        }
+    }
+
+    pub(crate) fn add_undo(&mut self, switch: SwitchId, seq: Seq) {
+        self.undos.entry(switch).or_insert(seq);
+        self.unstored_pages.insert(switch.0 / PAGE);
+    }
+
+    /// Says whether there was one with this `seq` or a lower.
+    pub(crate) fn take_undo(&mut self, switch: SwitchId, through: Seq) -> bool {
+        let has_one = self.undos.get(&switch).is_some_and(|&it| it <= through);
+        if has_one {
+            self.undos.remove(&switch);
+            self.unstored_pages.insert(switch.0 / PAGE);
+        }
+        has_one
+    }
+
+    pub(crate) fn add_resync(&mut self, switch: SwitchId, time_us: u64) {
+        self.resyncs_us.entry(switch).or_default().insert(time_us);
+    }
+
+    pub(crate) fn first_resync_after(&self, switch: SwitchId, time_us: u64) -> Option<u64> {
+        self.resyncs_us.get(&switch)?.range(time_us + 1..).next().copied()
     }
 
     pub(crate) fn refused_us(&self) -> &BTreeMap<SwitchId, u64> {
@@ -133,7 +194,16 @@ impl Coverage {
     }
 }
 
+fn holds(outer: &Gap, inner: &Gap) -> bool {
+    outer.known_us <= inner.known_us && inner.until_us <= outer.until_us
+}
+
 /// The last moment that lacks a change of this time.
 pub(crate) fn just_before(time_us: i64) -> u64 {
     time_us.max(1).unsigned_abs() - 1
+}
+
+/// If the change is a resync, the time whose tables it has.
+pub(crate) fn resynced_us(change: &Change, stamp: Stamp) -> Option<u64> {
+    change.may_skip().then(|| change.time_us.map_or(u64::MAX, just_before).min(stamp.at_us))
 }

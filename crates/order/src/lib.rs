@@ -20,7 +20,7 @@ mod stamper;
 mod status;
 
 pub use clock::HandedTime;
-pub use coverage::{Coverage, Reached};
+pub use coverage::{Coverage, GapPage, Reached};
 pub use progress::{Marks, Progress};
 pub use refusal::{Obstacle, Refusal};
 pub use roster::{Enrolment, Roster, Trust};

@@ -151,10 +151,14 @@ impl Roster {
         self.get(switch).is_some_and(|it| it.is_leaving)
     }
 
-    /// Whether the source has signed off, and all its changes are in.
+    /// Whether the switch has signed off, and all its changes are in.
+    pub(crate) fn has_told_all(&self, switch: SwitchId, received: Seq) -> bool {
+        self.get(switch).is_some_and(|it| it.is_leaving && it.sign_off.1 <= received)
+    }
+
     pub(crate) fn may_leave(&self, switch: SwitchId, received: Seq) -> bool {
-        let may = |it: &Enrolment| it.is_leaving && it.sign_off.1 <= received;
-        self.get(switch).is_some_and(|it| it.sends.is_source() && may(it))
+        self.get(switch).is_some_and(|it| it.sends.is_source())
+            && self.has_told_all(switch, received)
     }
 
     pub(crate) fn remove(&mut self, switch: SwitchId) {

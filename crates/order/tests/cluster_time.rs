@@ -395,7 +395,7 @@ fn an_old_time_leaves_a_gap_before_a_step_of_reports_but_not_before_a_gated_one(
         let (now_us, change) = (scene.wall_us(), Change::new(SwitchId(0), Seq(1), Vec::new()));
         let change = Change { time_us: Some((now_us - 2 * SECOND_US) as i64), ..change };
         place(&mut scene.sequencer, &[change], now_us).unwrap();
-        scene.sequencer.poll_gaps().map_or(0, |it| it.1.len())
+        scene.sequencer.poll_gaps().map_or(0, |it| it.1.gaps.len())
     });
     assert_eq!(gaps, [1, 0]);
 }

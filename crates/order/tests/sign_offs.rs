@@ -193,6 +193,7 @@ fn an_administrators_word_says_nothing_of_the_silence_before_it() {
         report(&mut sequencer, NOW_US, 3, false);
         sequencer.set_trust(SWITCH, trust(until_us), NOW_US + HOUR_US);
         let (_, gaps) = sequencer.poll_gaps().unwrap();
+        let gaps = gaps.silences;
         assert!(gaps[0].known_us == NOW_US && gaps[0].until_us > NOW_US + HOUR_US - 100_000);
     }
 }

@@ -1,9 +1,9 @@
 //! The proxy's calls to the cluster, which all its switches share.
 //!
-//! All reports go by one session. So they are recorded in the order that the switches answered in.
+//! All reports go by one session. Each has the time at which its switch answered, however late it arrives.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hopcheck_api::{Destination, Numbered, TablesRequest, TablesResponse};
@@ -36,6 +36,8 @@ pub struct Cluster {
     pub is_simulated: bool,
     /// It is empty until [`Self::fetch_network`].
     network: watch::Sender<Arc<Network>>,
+    /// It is there once questions are allowed.
+    clock: Mutex<Option<ClusterClock>>,
     reports: Session,
     gate: Session,
     unanswered: Arc<Mutex<Numbered<OnAnswer>>>,
@@ -79,6 +81,7 @@ impl Cluster {
             describe,
             is_simulated,
             network: watch::Sender::default(),
+            clock: Mutex::default(),
             reports,
             gate,
             unanswered,
@@ -94,8 +97,15 @@ impl Cluster {
     }
 
     /// No record can be settled before this, so no switch is read.
-    pub fn allow_questions(&self) {
+    pub async fn allow_questions(&self) -> Result<(), Error> {
+        let clock = self.persist(async || ClusterClock::measure(&self.client).await).await?;
+        *self.clock.lock() = Some(clock);
         self.questions.add_permits(QUESTIONS_AT_ONCE);
+        Ok(())
+    }
+
+    pub fn time_us(&self, at: Instant) -> Option<i64> {
+        self.clock.lock().map(|it| it.time_us(at))
     }
 
     /// A question gives up on a cluster that is out of reach.
@@ -109,8 +119,8 @@ impl Cluster {
         }
     }
 
-    /// Whether the switch's record has an unmodelled rule with this id.
-    pub async fn has_unmodelled(&self, switch: &str, id: &str) -> anyhow::Result<bool> {
+    /// The reason of the unmodelled rule with this id, if the switch's record has one.
+    pub async fn why_unmodelled(&self, switch: &str, id: &str) -> anyhow::Result<Option<String>> {
         let _turn = self.questions.acquire().await;
         let within = vec![Destination { vrf: String::new(), prefix: "0.0.0.0/32".into() }];
         let request = TablesRequest { switch: switch.into(), within, ..Default::default() };
@@ -118,7 +128,7 @@ impl Cluster {
         for line in self.persist(async || self.base_lines(request.clone()).await).await? {
             ops.extend(json::parse_base_line(&self.network(), line.as_bytes())?.ops);
         }
-        Ok(Tables::from_iter(&ops).unmodelled.contains_key(id))
+        Ok(Tables::from_iter(&ops).unmodelled.get(id).map(|it| it.why.clone()))
     }
 
     pub async fn base_lines(&self, request: TablesRequest) -> Result<Vec<String>, Error> {
@@ -156,13 +166,11 @@ impl Cluster {
 
     /// Tells the cluster, again and again, up to when each record is complete.
     pub async fn report_progress(&self, records: &[Arc<Record>]) -> anyhow::Result<()> {
-        let clock =
-            Mutex::new(self.persist(async || ClusterClock::measure(&self.client).await).await?);
         let measure = async {
             loop {
                 tokio::time::sleep(ClusterClock::MEASURE_EVERY).await;
                 let new = ClusterClock::measure(&self.client).await;
-                new.into_iter().for_each(|it| clock.lock().correct(it));
+                new.into_iter().for_each(|it| self.clock.lock().get_or_insert(it).correct(it));
             }
         };
         let report = async {
@@ -170,7 +178,7 @@ impl Cluster {
             ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
             loop {
                 ticks.tick().await;
-                let clock = *clock.lock();
+                let Some(clock) = *self.clock.lock() else { continue };
                 for record in records {
                     if let Some(Progress { at, before_us, seq }) = record.poll_progress() {
                         let time_us =

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
-use crate::aft::{Aft, Held};
+use crate::aft::{Aft, Held, Written};
 use crate::config::{Aliases, Config};
 use crate::gnmi::{Notification, SubscribeResponse, Target};
 use crate::grpc::{Messages, decode};
@@ -30,10 +30,15 @@ pub struct Collector {
     pub config: Arc<Config>,
 }
 
+/// With its `time_us`.
+type Change = (i64, Vec<Op>);
+
 /// What one subscription has told.
 struct Told {
     aft: Aft,
     is_synced: bool,
+    /// The first reading's latest timestamp. `None` if no later notification is held against that.
+    read_ns: Option<i64>,
     /// Some of the switch's states weren't reported, so the record needs a resync.
     has_gap: bool,
     held: Held,
@@ -43,11 +48,13 @@ struct Told {
 
 impl Collector {
     pub async fn follow(self) {
-        let record = &self.record;
+        let (record, mut is_afresh) = (&self.record, false);
         loop {
             drop(record.settle().await);
             record.set_horizon(Instant::now() - self.config.gnmi_delay(), None);
-            let Err(failure) = self.subscribe().await else { continue };
+            let ended = self.subscribe(is_afresh).await;
+            is_afresh = ended.is_ok();
+            let Err(failure) = ended else { continue };
             record.note_doubt();
             if record.settle().await.is_ok()
                 && let Some(reading) = record.begin_reading()
@@ -65,7 +72,10 @@ impl Collector {
 
     /// It ends well only to begin afresh, when an edit has altered what the switch's entries mean, or
     /// a notification has come too late to be put in order.
-    async fn subscribe(&self) -> Result<(), Status> {
+    ///
+    /// One that is older than the first reading may be outdated by it or not, depending on when the switch
+    /// stamps that. Another reading tells. A busy switch always has some, so then they count as news.
+    async fn subscribe(&self, is_afresh: bool) -> Result<(), Status> {
         let (record, delay) = (&self.record, self.config.gnmi_delay());
         let (vrfs, ports) = (self.config.vrfs.clone(), self.ports.clone());
         let names = Names { network: record.cluster.network(), vrfs, ports };
@@ -74,8 +84,14 @@ impl Collector {
             Err(refusal) if is_about_a_path(&refusal) => self.open(&aft.paths(false)).await,
             opened => opened,
         }?;
-        let mut told =
-            Told { aft, is_synced: false, has_gap: true, held: Held::default(), is_behind: false };
+        let mut told = Told {
+            aft,
+            is_synced: false,
+            read_ns: (!is_afresh).then_some(i64::MIN),
+            has_gap: true,
+            held: Held::default(),
+            is_behind: false,
+        };
         let alive_at = Mutex::new(Instant::now());
         let probe = async {
             loop {
@@ -125,15 +141,15 @@ impl Collector {
     }
 
     async fn report(&self, told: &mut Told) -> Result<(), Status> {
-        let record = &self.record;
-        told.held.release(Instant::now(), self.config.gnmi_delay());
-        while let Some((time_us, ops)) = told.next_change()? {
+        let (record, delay) = (&self.record, self.config.gnmi_delay());
+        told.held.release(Instant::now(), delay);
+        while let Some(changes) = told.next_changes()? {
             if !record.can_report() {
                 drop(record.settle().await);
             }
             told.has_gap |= record.needs_reading() || !record.can_report();
-            if !told.has_gap && !ops.is_empty() {
-                record.report_at(time_us, &told.aft.names.network, &ops);
+            for (time_us, ops) in changes.iter().filter(|it| !told.has_gap && !it.1.is_empty()) {
+                record.report_at(*time_us, &told.aft.names.network, ops);
             }
         }
         told.has_gap |= record.needs_reading();
@@ -150,10 +166,7 @@ impl Collector {
         }
         let Some(reading) = record.begin_reading() else { return Ok(()) };
         // It counts from now, so it has all that has come.
-        told.held.release(Instant::now(), Duration::ZERO);
-        while let Some(notification) = told.held.pop_released() {
-            told.apply(notification)?;
-        }
+        told.apply_held()?;
         told.aft.take_change();
         record.finish_reading(reading, &told.aft.names.network, told.aft.rules().iter(), false);
         told.has_gap = false;
@@ -171,30 +184,48 @@ fn is_about_a_path(refusal: &Status) -> bool {
 impl Told {
     /// Says whether it has come in time.
     fn handle(&mut self, response: SubscribeResponse, delay: Duration) -> Result<bool, Status> {
-        self.is_synced |= response.sync_response;
-        match response.update {
-            Some(notification) if self.is_synced => {
-                let timestamp = Duration::from_nanos(notification.timestamp_ns.max(0) as u64);
-                self.is_behind = SystemTime::UNIX_EPOCH + timestamp + delay < SystemTime::now();
-                return Ok(self.held.push(notification, Instant::now()));
-            }
-            Some(notification) => self.apply(notification)?,
-            None => {}
+        if response.sync_response && !std::mem::replace(&mut self.is_synced, true) {
+            self.held = Held::after(self.read_ns);
         }
-        Ok(true)
+        let Some(notification) = response.update else { return Ok(true) };
+        if !self.is_synced {
+            self.read_ns = self.read_ns.map(|it| it.max(notification.timestamp_ns));
+            return self.apply(notification).map(|()| true);
+        }
+        let timestamp = Duration::from_nanos(notification.timestamp_ns.max(0) as u64);
+        self.is_behind = SystemTime::UNIX_EPOCH + timestamp + delay < SystemTime::now();
+        Ok(self.held.push(notification, Instant::now()))
     }
 
-    /// The switch's next state that can be put in order, with its time.
-    fn next_change(&mut self) -> Result<Option<(i64, Vec<Op>)>, Status> {
-        let (mut next, mut timestamp_ns) = (self.held.pop_released(), None);
+    /// The way to the switch's next state that can be put in order, with the times. A route counts from
+    /// when its last part came, or from when it changed if it still lacks one.
+    fn next_changes(&mut self) -> Result<Option<[Change; 2]>, Status> {
+        let Some(first) = self.held.pop_released() else { return Ok(None) };
+        let (first_ns, mut last_ns) = (first.timestamp_ns, None);
+        let (mut next, mut written) = (Some(first), Written::default());
         while let Some(notification) = next {
-            timestamp_ns = Some(notification.timestamp_ns);
+            if last_ns.replace(notification.timestamp_ns) != last_ns {
+                written = Written::default();
+                written.admit(&notification);
+            }
             self.apply(notification)?;
-            next = self.held.pop_if(|it| {
-                Some(it.timestamp_ns) == timestamp_ns || self.aft.may_be_completed_by(it)
+            next = self.held.pop_if(|it| match Some(it.timestamp_ns) == last_ns {
+                true => written.admit(it),
+                false => self.aft.may_be_completed_by(it),
             });
         }
-        Ok(timestamp_ns.map(|it| (it / 1000, self.aft.take_change())))
+        let last_ns = last_ns.unwrap_or(first_ns);
+        let unfinished = if first_ns < last_ns { self.aft.take_waiting() } else { Vec::new() };
+        Ok(Some([(first_ns / 1000, unfinished), (last_ns / 1000, self.aft.take_change())]))
+    }
+
+    /// Applies all that are held, with no report.
+    fn apply_held(&mut self) -> Result<(), Status> {
+        self.held.release(Instant::now(), Duration::ZERO);
+        while let Some(notification) = self.held.pop_released() {
+            self.apply(notification)?;
+        }
+        Ok(())
     }
 
     fn apply(&mut self, notification: Notification) -> Result<(), Status> {

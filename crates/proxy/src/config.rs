@@ -29,6 +29,9 @@ pub struct Config {
     pub(crate) unknown: OnUnknown,
     deadline_ms: Option<u32>,
     late_write_ms: Option<u32>,
+    /// The folder that notes which switches have a saved pipeline.
+    #[serde(default)]
+    pub(crate) data: PathBuf,
     #[serde(rename = "mapping")]
     mapping_file: Option<PathBuf>,
     #[serde(skip)]
@@ -106,6 +109,10 @@ impl Config {
         let mut config: Self =
             toml::from_str(&read_text(path)?).with_context(|| path.display().to_string())?;
         let folder = path.parent().unwrap_or(path);
+        config.data = match config.data.as_os_str().is_empty() {
+            true => path.with_extension("data"),
+            false => folder.join(&config.data),
+        };
         for tls in [&mut config.controller_tls, &mut config.switch_tls].into_iter().flatten() {
             for file in [&mut tls.authority, &mut tls.certificate, &mut tls.key] {
                 *file = folder.join(&file);

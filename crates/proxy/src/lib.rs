@@ -3,7 +3,7 @@
 //! The `relay` passes on every call as bytes. A `switch` takes its writes one at a time, and keeps a
 //! `mirror` of its table entries, which a `mapping` turns into hopcheck's rules. Its `record` is the
 //! cluster's copy of those, which is trusted only for as long as the proxy says that it is complete.
-//! Nothing is kept on disk: whenever the mirror is in doubt, the switch is read again.
+//! No table is kept on disk: whenever the mirror is in doubt, the switch is read again.
 //!
 //! A switch that no controller writes has a `collector` instead, which follows its `aft` by gNMI.
 
@@ -72,8 +72,10 @@ pub async fn start(
     let shared = Arc::new(switch::Shared::new(config.clone()));
     for own in &config.switches {
         let (name, ports) = (&own.name, own.ports.clone());
-        let (record, target) =
-            (Record::new(name.clone(), cluster.clone()), gnmi::Target::of(own, &config)?);
+        let (record, target) = (
+            Record::new(name.clone(), own.mode.unwrap_or(config.mode), cluster.clone()),
+            gnmi::Target::of(own, &config)?,
+        );
         records.push(record.clone());
         let Some(address) = &own.address else {
             ensure!(
@@ -114,8 +116,8 @@ pub async fn start(
             following.spawn(switch.clone().follow());
             recalls.push(async move { switch.recall_staging().await });
         }
-        let lookout = Lookout::new(&cluster, &records).await?;
-        cluster.allow_questions();
+        let lookout = Lookout::new(&cluster, &records, config.gnmi_delay()).await?;
+        cluster.allow_questions().await?;
         tokio::select! {
             Err(error) = try_join_all(recalls) => Err(error),
             ended = cluster.report_progress(&records) => ended,

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
+use hopcheck_api::InstallState;
 use hopcheck_model::{Name, Position, Seq};
 use serde::Deserialize;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::record::Record;
@@ -15,6 +16,8 @@ const NEWS_EVERY: Duration = Duration::from_millis(100);
 const STATUS_EVERY: Duration = Duration::from_secs(5);
 /// How long another sender has to install a change that it has gated, unless it asks for more.
 const INSTALL_WITHIN: Duration = Duration::from_secs(30);
+/// A wait that takes longer is behind another pending change.
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize)]
 struct Cut {
@@ -45,19 +48,41 @@ pub struct Lookout<'a> {
     cluster: &'a Cluster,
     records: HashMap<&'a Name, &'a Arc<Record>>,
     last: Status,
-    /// Others' latest changes, and when each was first seen.
+    /// Others' latest changes, and when each switch should have told of them.
     foreign: HashMap<&'a Name, (Seq, Instant)>,
+    /// How long a switch that is followed by gNMI takes to tell of a change.
+    told_within: Duration,
 }
 
 async fn status(cluster: &Cluster) -> anyhow::Result<Status> {
     Ok(serde_json::from_str(&cluster.persist(async || cluster.client.status().await).await?)?)
 }
 
+/// No record that was made after this time has been lost.
+pub async fn log_began_us(cluster: &Cluster) -> anyhow::Result<i64> {
+    let Status { founded_us, restores, .. } = status(cluster).await?;
+    Ok(restores
+        .iter()
+        .map(|it| (it.unix_s + 1) * 1_000_000)
+        .fold(founded_us, u64::max)
+        .try_into()?)
+}
+
 impl<'a> Lookout<'a> {
     /// Call this before any record is sent, so that it knows which log they go to.
-    pub async fn new(cluster: &'a Cluster, records: &'a [Arc<Record>]) -> anyhow::Result<Self> {
+    pub async fn new(
+        cluster: &'a Cluster,
+        records: &'a [Arc<Record>],
+        told_within: Duration,
+    ) -> anyhow::Result<Self> {
         let records = records.iter().map(|it| (&it.switch, it)).collect();
-        Ok(Self { cluster, records, last: status(cluster).await?, foreign: HashMap::default() })
+        Ok(Self {
+            cluster,
+            records,
+            last: status(cluster).await?,
+            foreign: HashMap::default(),
+            told_within,
+        })
     }
 
     pub async fn watch(mut self) {
@@ -102,8 +127,7 @@ impl<'a> Lookout<'a> {
         for (name, seq) in seqs {
             if let Some(&record) = self.records.get(&name)
                 && record.is_foreign(seq)
-                && !(record.has_other_writers()
-                    && self.may_yet_be_installed(&record.switch, seq).await?)
+                && !(record.has_other_writers() && self.may_yet_be_installed(record, seq).await?)
             {
                 record.note_outdated();
             }
@@ -111,13 +135,32 @@ impl<'a> Lookout<'a> {
         Ok(())
     }
 
-    /// Whether the sender of the switch's latest change still has time, if it gated that.
-    async fn may_yet_be_installed(&mut self, switch: &'a Name, seq: Seq) -> anyhow::Result<bool> {
-        let latest = self.foreign.entry(switch).or_insert((seq, Instant::now()));
-        if latest.0 != seq {
-            *latest = (seq, Instant::now());
+    /// Whether the switch may yet tell of others' changes, of which this is the latest.
+    async fn may_yet_be_installed(&mut self, record: &'a Record, seq: Seq) -> anyhow::Result<bool> {
+        let (switch, own) = (&record.switch, record.last_seq());
+        let earlier =
+            self.foreign.get(switch).copied().filter(|it| (own.next()..=seq).contains(&it.0));
+        let (asked, mut due) = earlier.unwrap_or((own, Instant::now() + self.told_within));
+        if self.is_any_pending(switch, asked.next(), seq).await {
+            due = Instant::now() + INSTALL_WITHIN;
         }
-        Ok(latest.1.elapsed() < INSTALL_WITHIN
+        self.foreign.insert(switch, (seq, due));
+        Ok(Instant::now() < due
             || !self.cluster.client.changes_and_claim(switch, Some(seq)).await?.awaited.is_empty())
+    }
+
+    /// Only a wait tells a gated change from a report. It also keeps time alone from counting that change
+    /// as installed, which is right, since this proxy would see the install.
+    async fn is_any_pending(&self, switch: &Name, first: Seq, last: Seq) -> bool {
+        let ask = async {
+            for seq in first.0..=last.0 {
+                let answer = self.cluster.installer.wait(switch, Seq(seq)).await;
+                if !answer.is_ok_and(|it| it.state() == InstallState::NotPending) {
+                    return true;
+                }
+            }
+            false
+        };
+        timeout(ANSWER_WITHIN, ask).await.unwrap_or(true)
     }
 }

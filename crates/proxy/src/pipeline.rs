@@ -225,7 +225,7 @@ pub fn text(value: &[u8], info: &FieldInfo) -> String {
 impl Table {
     fn decides_paths(&self) -> bool {
         use TableKind::*;
-        matches!(self.kind, Some(Routes { .. } | Filters { .. } | Vrfs { .. }))
+        matches!(self.kind, Some(Routes { .. } | Filters { .. } | Vrfs { .. } | Unmodelled))
     }
 
     pub fn field(&self, id: u32) -> Option<&FieldInfo> {

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hopcheck_api::InstallResult;
-use hopcheck_client::Error;
+use hopcheck_client::{Error, Span};
 use hopcheck_model::json::{self, Json};
 use hopcheck_model::{Expect, Match, Name, Network, Op, Outcome, Seq, Unmodelled, Verdict};
 use parking_lot::Mutex;
@@ -25,6 +25,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use tokio::sync::{Notify, oneshot};
 
 use crate::cluster::Cluster;
+use crate::config::Mode;
 use crate::{parts, ports};
 
 /// In a longer outage, one resync takes the place of all further reports.
@@ -40,6 +41,7 @@ pub const UNREAD: &str = "unread";
 pub struct Record {
     pub switch: Name,
     pub cluster: Arc<Cluster>,
+    pub mode: Mode,
     state: Mutex<State>,
     changed: Notify,
 }
@@ -79,6 +81,9 @@ struct State {
     expected: Vec<Expect>,
     /// The latest, unless the cluster has been told.
     progress: Option<Progress>,
+    /// When the record was last complete, and the time of the last dated report.
+    complete_at: Option<Instant>,
+    reported_at: Option<Instant>,
 }
 
 /// The switch had come no further than `seq` until this moment, or this timestamp if that is earlier.
@@ -133,6 +138,7 @@ enum Note {
     Controller(Option<SocketAddr>),
     Undoes(Seq),
     Proxy(&'static str),
+    Unchecked(&'static str),
 }
 
 impl State {
@@ -150,6 +156,7 @@ impl State {
 
     fn make_progress(&mut self, now: Instant) {
         if self.is_complete(now) {
+            self.complete_at = Some(now);
             let horizon = self.horizon.filter(|_| self.unmodelled.is_none());
             let (at, before_us) = (horizon.unwrap_or(now), horizon.and(self.unreported_us));
             self.progress = Some(Progress { at, before_us, seq: self.last_seq });
@@ -178,9 +185,9 @@ impl State {
 }
 
 impl Record {
-    pub fn new(switch: Name, cluster: Arc<Cluster>) -> Arc<Self> {
+    pub fn new(switch: Name, mode: Mode, cluster: Arc<Cluster>) -> Arc<Self> {
         let state = State { is_outdated: true, ..State::default() }.into();
-        Arc::new(Self { switch, cluster, state, changed: Notify::new() })
+        Arc::new(Self { switch, cluster, mode, state, changed: Notify::new() })
     }
 
     pub fn poll_progress(self: &Arc<Self>) -> Option<Progress> {
@@ -215,6 +222,15 @@ impl Record {
 
     pub fn is_outdated(&self) -> bool {
         self.state.lock().is_outdated
+    }
+
+    /// The id of the rule which says that nothing is known of the switch.
+    pub fn unmodelled_by(&self) -> Option<&'static str> {
+        self.state.lock().unmodelled
+    }
+
+    pub fn last_seq(&self) -> Seq {
+        self.state.lock().last_seq
     }
 
     /// Whether another sender has taken this `seq`. An open proposal's verdict may yet account for it.
@@ -272,8 +288,9 @@ impl Record {
         !self.state.lock().is_outdated
     }
 
-    pub fn report(self: &Arc<Self>, network: &Network, ops: &[Op], origin: &Origin) {
-        self.update(|it| self.send_report(it, self.line_from(origin, network, ops)));
+    /// The switch has made this change at some time in the span.
+    pub fn report(self: &Arc<Self>, span: Span, network: &Network, ops: &[Op], origin: &Origin) {
+        self.update(|it| self.send_within(it, span, self.line_from(origin, network, ops)));
     }
 
     pub fn report_at(self: &Arc<Self>, time_us: i64, network: &Network, ops: &[Op]) {
@@ -404,7 +421,8 @@ impl Record {
             if !ops.is_empty() {
                 let network = self.cluster.network();
                 state.is_seq_contested |= state.open_proposals > 0;
-                self.send_report(state, self.line(&network, &ops, Note::Proxy("gNMI")));
+                let line = self.line(&network, &ops, Note::Proxy("gNMI"));
+                self.send_as_of_now(state, line);
             }
         }
         if state.open_reports == 0 {
@@ -433,6 +451,33 @@ impl Record {
         let expect = expect.as_deref().ok().filter(|_| !expected.is_empty());
         let line = Line { resync: true, expect, ..self.line(network, &ops, Note::Proxy("resync")) };
         self.send_report(state, line);
+    }
+
+    /// A time would vouch for the tables until then, so there is none while they have long been unknown.
+    /// Nor is there for an enforced switch: the gate wouldn't see the report while it waited for its turn.
+    fn send_as_of_now(self: &Arc<Self>, state: &mut State, line: Line) {
+        let is_known = state.complete_at.is_some_and(|it| !Span::until_now(it).is_vague());
+        match is_known && self.mode == Mode::Observe {
+            true => self.send_at(state, Instant::now(), line),
+            false => self.send_report(state, line),
+        }
+    }
+
+    fn send_within(self: &Arc<Self>, state: &mut State, span: Span, line: Line) {
+        if span.is_vague() {
+            let (network, ops) = line.ops;
+            let note = Note::Unchecked("the proxy didn't see just when this switch changed");
+            for (at, ops) in [span.since, span.until].into_iter().zip(Span::doubts_for(ops)) {
+                self.send_at(state, at, self.line(network, &ops, note));
+            }
+        }
+        self.send_at(state, span.until, line);
+    }
+
+    fn send_at(self: &Arc<Self>, state: &mut State, at: Instant, line: Line) {
+        state.reported_at = state.reported_at.max(Some(at));
+        let time_us = state.reported_at.and_then(|it| self.cluster.time_us(it));
+        self.send_report(state, Line { time_us, ..line });
     }
 
     fn send_report(self: &Arc<Self>, state: &mut State, line: Line) {

@@ -32,6 +32,7 @@ pub struct Switches {
     on_change: OnChange,
     are_writes_stalled: watch::Sender<bool>,
     are_reads_stalled: watch::Sender<bool>,
+    are_answers_stalled: Mutex<BTreeMap<u64, watch::Sender<bool>>>,
     telemetry: Mutex<Telemetry>,
 }
 
@@ -39,6 +40,8 @@ pub struct Switches {
 #[derive(Default)]
 struct Telemetry {
     told: Vec<Bytes>,
+    /// These follow the next subscriber's first reading.
+    overtaken: Vec<Bytes>,
     subscribers: Vec<mpsc::UnboundedSender<Bytes>>,
 }
 
@@ -124,6 +127,7 @@ impl Switches {
             on_change,
             are_writes_stalled,
             are_reads_stalled,
+            are_answers_stalled: Mutex::default(),
             telemetry,
         })
     }
@@ -144,6 +148,11 @@ impl Switches {
         Stall::begin(&self.are_reads_stalled)
     }
 
+    /// The device does what it is asked, and doesn't say so.
+    pub fn stall_answers(&self, device_id: u64) -> Stall {
+        Stall::begin(self.are_answers_stalled.lock().entry(device_id).or_default())
+    }
+
     pub fn publish(&self, notification: Notification) {
         let told = encode(&SubscribeResponse { update: Some(notification), sync_response: false });
         let mut telemetry = self.telemetry.lock();
@@ -151,13 +160,20 @@ impl Switches {
         telemetry.told.push(told);
     }
 
+    pub fn publish_after_first_reading(&self, notification: Notification) {
+        let told = encode(&SubscribeResponse { update: Some(notification), sync_response: false });
+        self.telemetry.lock().overtaken.push(told);
+    }
+
     fn subscribe(&self) -> Messages {
         let (mut telemetry, (subscriber, news)) =
             (self.telemetry.lock(), mpsc::unbounded_channel());
         telemetry.subscribers.push(subscriber);
+        let overtaken = std::mem::take(&mut telemetry.overtaken);
         let so_far = [
             &telemetry.told[..],
             &[encode(&SubscribeResponse { update: None, sync_response: true })],
+            &overtaken,
         ]
         .concat();
         futures::stream::iter(so_far).chain(UnboundedReceiverStream::new(news)).map(Ok).boxed()
@@ -213,6 +229,8 @@ impl Switches {
                 }
             });
         }
+        let is_stalled = self.are_answers_stalled.lock().entry(id).or_default().clone();
+        Stall::outlast(&is_stalled).await;
         if self.rng.lock().random_bool(flaws.lost_answers) {
             return Err(Status::unavailable("the connection was lost"));
         }

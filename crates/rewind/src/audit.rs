@@ -49,7 +49,7 @@ impl History {
         let (engine, steps) = replay.engine();
         let doubts = Doubts::new(steps, done, None, as_of_us, Order::Positions, review);
         let (stale, most_work) = (review.stale_for(as_of_us), engine.work() + MOST_WORK);
-        let cause_of = |witness: &Violation| likeliest_cause(witness, &touched, &network);
+        let cause_of = |witness: &Violation| likeliest_cause(witness, (self, &touched), &network);
         let meant = |witness: &Violation| {
             Vec::from_iter(
                 cause_of(witness).into_iter().flat_map(|it| expected_by(&it.step, witness)),
@@ -92,10 +92,11 @@ impl History {
     }
 }
 
-/// Of the steps that touch the witness's header, the narrowest on its paths, and then the last.
+/// Of the steps that touch the witness's header, the narrowest on its paths. Of equals, one whose own cut
+/// had such a finding, then one that doesn't expect it, and then the last.
 fn likeliest_cause<'a>(
     witness: &Violation,
-    steps: &'a [Past],
+    (history, steps): (&History, &'a [Past]),
     network: &Network,
 ) -> Option<&'a Past> {
     let header = witness.header.resolve(network)?;
@@ -103,7 +104,11 @@ fn likeliest_cause<'a>(
         let holding = past.reach.iter().filter(|it| it.holds(&header));
         let length = holding.map(|it| it.dst.map(|dst| dst.enclosing().length())).max()?;
         let mut names = past.step.changes.iter().map(|it| network.switch_name(it.switch));
-        Some((names.any(|name| witness.hops().any(|hop| hop.switch == *name)), length))
+        let is_passed = names.any(|name| witness.hops().any(|hop| hop.switch == *name));
+        let alarm = history.get(past.position).and_then(|it| it.alarm.as_deref());
+        let had_it =
+            alarm.into_iter().flat_map(|it| &it.violations).any(|it| it.topic() == witness.topic());
+        Some((is_passed, length, had_it, !expects(&past.step, witness, network)))
     };
     steps.iter().filter_map(|it| Some((rank(it)?, it))).max_by_key(|it| it.0).map(|it| it.1)
 }

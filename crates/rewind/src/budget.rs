@@ -18,9 +18,11 @@ const LOOKS_PER_CUT: usize = 64_000;
 const OWN_VISITS: usize = 100_000;
 const SHARED_VISITS: usize = 200_000;
 const FEWEST_WALKS: usize = 32;
-/// Those counts suit cuts that take no more of the engine's work than this.
-const PLAIN_WORK: u64 = 10_000_000;
-/// What they take beyond it comes out of this much, which is about a second's, and each step adds some.
+/// Those counts suit cuts that take no more of the engine's work than this for each switch, within these bounds.
+const PLAIN_WORK: u64 = 1000;
+const LEAST_PLAIN_WORK: u64 = 1_500_000;
+const MOST_PLAIN_WORK: u64 = 10_000_000;
+/// What they take beyond it comes out of this much, which is a few seconds', and each step adds some.
 const SHARED_WORK: i64 = 100_000_000;
 const OWN_WORK: i64 = 5_000_000;
 
@@ -31,6 +33,7 @@ pub(crate) struct Budget {
     pub looks: usize,
     /// A cut's cost is known only afterwards, so this can be a debt.
     work: i64,
+    plain_work: u64,
     most_cuts_for_one: usize,
 }
 
@@ -52,6 +55,7 @@ impl Budget {
             cuts: Allowance { each, own: 0, shared },
             walks: Allowance { each: walks(OWN_VISITS), own: 0, shared: walks(SHARED_VISITS) },
             work: SHARED_WORK,
+            plain_work: (PLAIN_WORK * switches as u64).clamp(LEAST_PLAIN_WORK, MOST_PLAIN_WORK),
             looks: shared * LOOKS_PER_CUT,
             most_cuts_for_one: MOST_CUTS_FOR_ONE * cheapness,
         }
@@ -65,7 +69,7 @@ impl Budget {
 
     /// Takes the work of one cut, and says whether another is allowed.
     pub fn charge(&mut self, work: u64) -> bool {
-        self.work = self.work.saturating_sub_unsigned(work.saturating_sub(PLAIN_WORK));
+        self.work = self.work.saturating_sub_unsigned(work.saturating_sub(self.plain_work));
         self.work > 0
     }
 
@@ -85,5 +89,17 @@ impl Allowance {
     pub fn take(&mut self) -> bool {
         let part = if self.own > 0 { &mut self.own } else { &mut self.shared };
         part.checked_sub(1).map(|left| *part = left).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A tunnel into itself takes this much, on a dozen switches.
+    #[test]
+    fn cuts_that_are_dear_for_a_small_network_use_up_the_work() {
+        let mut budget = Budget::new(12, 8);
+        assert!((0..150).any(|_| !budget.charge(2_250_000)));
     }
 }

@@ -7,6 +7,11 @@
 //! dated before a doubted one's arrival, though it is placed after it. Lagging reports on one time keep
 //! the order of their dates, whichever was placed first.
 
+use hopcheck_engine::Doubt;
+use hopcheck_order::Timing;
+use hopcheck_order::review::Review;
+
+use crate::doubts::{follows, touched_by};
 use crate::history::Past;
 use crate::reach;
 
@@ -58,6 +63,37 @@ impl<'a> Lagging<'a> {
             later.filter(|it| it.position < last.position && !is_on_its_time(it)).any(touches)
         })
     }
+}
+
+/// All that may have been otherwise just after a step, however far each lagging clock is behind. `None` if
+/// that may be the topology or the intents.
+pub(crate) fn doubts_about(own: &Past, steps: &[Past], review: &Review) -> Option<Vec<Doubt>> {
+    // An untimed step is dated early, and a guessed one late, by up to the blur.
+    let span_us = |it: &Past| {
+        let last_us = if it.stamp.is_lagging() { it.stamp.as_of_us() } else { it.stamp.at_us };
+        it.stamp.at_us.saturating_sub(review.blur_us)..last_us + review.blur_us + review.near_us
+    };
+    let (own_us, mut doubts) = (span_us(own), Vec::new());
+    for other in
+        steps.iter().filter(|it| it.position <= review.through && it.position != own.position)
+    {
+        let is_unordered = match own.stamp.timing == other.stamp.timing
+            && own.stamp.timing != Timing::Guessed
+            && own.stamp.shares_time_with(&other.stamp)
+        {
+            true => own.stamp.at_us.abs_diff(other.stamp.at_us) <= review.near_us,
+            false => span_us(other).start < own_us.end && own_us.start < span_us(other).end,
+        };
+        if is_unordered && !follows(&own.step, &other.step) && !follows(&other.step, &own.step) {
+            (!reach::is_global(&other.step)).then_some(())?;
+            doubts.extend(touched_by(other));
+        }
+    }
+    // A gap is dated by its source's clock, which may be behind by any lag.
+    let lag_us = steps.iter().filter(|it| it.stamp.is_lagging()).map(|it| it.stamp.behind_us).max();
+    let unknown = review.unknown_in(own_us.start.saturating_sub(lag_us.unwrap_or(0))..own_us.end);
+    doubts.extend(unknown.map(|it| Doubt::all_of(it.0)));
+    Some(doubts)
 }
 
 /// Whether two switches' reports are on different times, and each may have been installed within `margin_us` of the other.

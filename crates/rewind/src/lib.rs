@@ -5,7 +5,7 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `history`, `backfill`, `deque`, `reach`, `rewrites` | the recent steps, and the headers that each may alter |
+//! | `history`, `backfill`, `deque`, `reach`, `rewrites`, `premises` | the recent steps, and the headers that each may alter |
 //! | `plan`, `inert`, `leads` | which steps to judge again, for which headers and on which cuts |
 //! | `rewind`, `piece`, `budget` | carry such plans out,  within bounds |
 //! | `gather`, `replay`, `window`, `net` | take steps back and do them again, in one order or in several |
@@ -26,6 +26,7 @@ mod leads;
 mod net;
 mod piece;
 mod plan;
+mod premises;
 mod reach;
 mod replay;
 mod rewind;
@@ -51,16 +52,39 @@ const PIECE_STEPS: usize = 8192;
 impl History {
     /// Answers for the steps that this shard has. Those that it has forgotten are left out.
     pub fn review(&self, engine: &Engine, review: &Review) -> Vec<Found> {
+        self.with_far_doubts(review, |review| self.answer(engine, review))
+    }
+
+    fn answer(&self, engine: &Engine, review: &Review) -> Vec<Found> {
         match &review.task {
             Task::Weigh(steps) => self.weigh(engine, review, steps),
             Task::Rewind { .. } => self.rewind(engine, review, PIECE_STEPS),
             Task::Given { afters, task } => {
                 let review = Review { task: Task::clone(task), ..review.clone() };
-                self.with_afters(afters).review(engine, &review)
+                self.with_afters(afters).answer(engine, &review)
             }
             Task::Audit { touched, at, as_of_us } => {
                 self.audit(engine, review, touched, *at, *as_of_us)
             }
+        }
+    }
+
+    /// The answer to a review that has panicked. It confirms nothing, and disproves nothing.
+    pub fn give_up(&self, task: &Task) -> Vec<Found> {
+        *self.learned.lock() = Default::default();
+        match task {
+            Task::Weigh(steps) => {
+                let own = steps.iter().filter_map(|it| self.get(it.0)).filter(|it| !it.was_safe);
+                own.map(|it| Found::new(it.position, Judgement::too_complex())).collect()
+            }
+            Task::Rewind { late, again, fresh, .. } => {
+                let named = late.iter().chain(again).filter_map(|&it| self.get(it));
+                let all = named.chain(self.between(fresh.clone()));
+                all.map(|it| piece::crowded(it.position)).collect()
+            }
+            Task::Given { task, .. } => self.give_up(task),
+            // Its steps have been called unchecked.
+            Task::Audit { .. } => Vec::new(),
         }
     }
 

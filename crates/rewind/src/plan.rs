@@ -30,6 +30,8 @@ pub(crate) struct Job {
     pub known: Vec<Violation>,
     /// Some of its close steps were left out altogether.
     pub is_crowded: bool,
+    /// Steps on other times may have come on either side of it, so only what none of those touches is firm.
+    pub is_blurred: bool,
 }
 
 impl Job {
@@ -141,7 +143,10 @@ impl<'a> Planner<'a, '_> {
     /// `None` if there is nothing to do.
     pub fn job(&mut self, own: &'a Past, ground: Ground, parts: Vec<Part>) -> Option<Job> {
         if self.lagging.blurs(own) {
-            return Some(Job { is_crowded: true, ..Job::default() });
+            // The review lists stale switches only for the times of the steps that it names.
+            let parts = parts.into_iter().filter(|_| ground >= Ground::Late);
+            let by_clocks = reach::scope_of_parts(parts, self.within);
+            return Some(Job { by_clocks, is_crowded: true, is_blurred: true, ..Job::default() });
         }
         let (at_us, near_us) = (own.stamp.at_us, self.review.near_us);
         let (mut job, mut stirring) = (Job::default(), Vec::new());

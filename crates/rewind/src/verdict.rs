@@ -9,17 +9,17 @@ use hopcheck_order::review::{Found, Review};
 
 use crate::budget::Budget;
 use crate::doubts::{Doubts, earlier_times, is_by_stale_switch};
-use crate::history::Past;
-use crate::reach;
+use crate::history::{Past, Record};
 use crate::replay::{Order, Replay};
 use crate::window::Window;
+use crate::{lagging, reach};
 
 /// Does the upcoming step, and says what it causes within the scope, unless that is nothing or no
-/// news. `known` is its judgement there, and `verdict` that on its own cut, if they are at hand.
+/// news. `known` is its judgement there, and `record` has that on its own cut, if they are at hand.
 pub(crate) fn judge(
     replay: &mut Replay,
     scope: &Scope,
-    (known, verdict): (Option<&Judgement>, Option<&Judgement>),
+    (known, record): (Option<&Judgement>, Option<&Record>),
     budget: &mut Budget,
 ) -> Vec<Found> {
     let (index, order, review) = (replay.next, replay.order, replay.review);
@@ -37,7 +37,7 @@ pub(crate) fn judge(
     let mut open = std::mem::take(&mut judgement.violations);
     open.retain(|witness| !is_told(own, witness, review, engine.network()));
     let mut is_crowded =
-        order == Order::Time && is_unprovable(own.position, &judgement, verdict, review);
+        order == Order::Time && is_unprovable(own.position, &judgement, record, review);
     if open.is_empty() {
         let nothing = Found::new(own.position, Judgement::default());
         return Vec::from_iter(is_crowded.then_some(Found { is_crowded, ..nothing }));
@@ -107,6 +107,29 @@ pub(crate) fn judge(
     found
 }
 
+/// Does the upcoming step, which is [blurred](crate::lagging), and gives the witnesses that stood all the same.
+pub(crate) fn judge_blurred(replay: &mut Replay, scope: &Scope) -> Option<Found> {
+    let (index, review) = (replay.next, replay.review);
+    replay.next += 1;
+    let (engine, steps) = replay.engine();
+    let (own, network) = (&steps[index], engine.network().clone());
+    let scope = &reach::within(&own.reach, scope, &network);
+    // An alarm that is only expected could hide the doubt about the others.
+    let is_news =
+        |it: &Violation| !is_told(own, it, review, &network) && !expects(&own.step, it, &network);
+    let mut open = judge_news(engine, own, scope, review).violations;
+    open.retain(is_news);
+    if open.is_empty() || is_by_stale_switch(own, own.stamp.at_us, review) {
+        return None;
+    }
+    let doubts = lagging::doubts_about(own, steps, review)?;
+    engine.apply(&own.undo);
+    let mut violations = engine.weigh(&own.step, scope, &doubts, &open, Effort::Least);
+    violations.retain(is_news);
+    let judgement = Judgement { violations, unexpected: true, ..Judgement::default() };
+    (!judgement.violations.is_empty()).then(|| Found::new(own.position, judgement))
+}
+
 /// An unexpected alarm needs a firm witness that the step doesn't expect. If some of its `first` witnesses
 /// were unexpected, and all firm ones are expected, those wait with them while a later look may settle that.
 pub(crate) fn settle_expected(
@@ -135,16 +158,19 @@ pub(crate) fn settle_expected(
 fn is_unprovable(
     step: Position,
     judgement: &Judgement,
-    verdict: Option<&Judgement>,
+    record: Option<&Record>,
     review: &Review,
 ) -> bool {
+    let verdict = record.and_then(|it| it.alarm.as_deref());
     let is_news = |witness: &Violation| {
         let mut suspected = verdict.into_iter().flat_map(|it| &it.suspected);
         !review.has_told(step, witness) && suspected.all(|it| it.topic() != witness.topic())
     };
     match judgement.doubt {
         Some(Reason::Unmodelled) => {
-            review.suspects(step) || judgement.suspected.iter().any(is_news)
+            record.is_some_and(|it| it.was_safe)
+                || review.suspects(step)
+                || judgement.suspected.iter().any(is_news)
         }
         doubt => doubt == Some(Reason::TooComplex),
     }

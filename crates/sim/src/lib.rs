@@ -29,12 +29,16 @@ pub enum Scenario {
     Rejoining,
     /// Three log nodes, with one full disk that has the last entry, or no room for two snapshots
     Room,
+    /// A log node that needs the leader's snapshot, and has damage in a file that it would keep
+    Damage,
     /// A log node that campaigns for one term after another, and is never heard asking for votes
     PreVotes,
     /// Five log nodes, of which one is gone, and whose followers keep restarting
     Elections,
     /// Log nodes with one disk that hangs or is full, or with links that carry nothing
     Stalls,
+    /// Gateways that reach only a log node which the leader can't
+    Heirs,
     /// Log nodes that lose their leader while syncs take seconds
     SlowDisks,
     /// Log nodes of which one is taken away as soon as it is shown as replaced
@@ -108,9 +112,11 @@ pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, S
         Scenario::Log => log::run(seed, bug),
         Scenario::Rejoining => log::stage::play(log::rejoining::STORIES, seed, bug),
         Scenario::Room => log::stage::play(log::room::STORIES, seed, bug),
+        Scenario::Damage => log::stage::play(log::room::DAMAGE, seed, bug),
         Scenario::PreVotes => log::stage::play(log::votes::STORIES, seed, bug),
         Scenario::Elections => log::stage::play(log::votes::ELECTIONS, seed, bug),
         Scenario::Stalls => log::stage::play(log::stalls::STORIES, seed, bug),
+        Scenario::Heirs => log::stage::play(log::stalls::HEIRS, seed, bug),
         Scenario::SlowDisks => log::stage::play(log::slow::STORIES, seed, bug),
         Scenario::Members => log::stage::play(log::members::STORIES, seed, bug),
         Scenario::Histories => histories::run(seed),
@@ -119,7 +125,10 @@ pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, S
         Scenario::Cluster => cluster::run(seed, bug, false),
         Scenario::Overload => cluster::run(seed, bug, true),
     };
-    let outcome = std::panic::catch_unwind(run).unwrap_or_else(|_| Err("a node panicked".into()));
+    let panics = hopcheck_node::contained_panics();
+    let outcome = std::panic::catch_unwind(run).ok();
+    let outcome = outcome.filter(|_| hopcheck_node::contained_panics() == panics);
+    let outcome = outcome.unwrap_or_else(|| Err("a node panicked".into()));
     outcome.map_err(|failure| format!("seed {seed}: {failure}"))
 }
 

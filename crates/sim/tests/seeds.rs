@@ -31,10 +31,12 @@ fn a_restarted_node_neither_breaks_a_forgotten_promise_nor_waits_for_ever() {
 
 #[test]
 fn a_disk_that_is_short_of_room_holds_up_neither_the_log_nor_its_own_return() {
-    assert_reached(
-        &pass(Scenario::Room, 0..24),
-        "synced_holders small_disks needed_copies damaged_links",
-    );
+    assert_reached(&pass(Scenario::Room, 0..18), "synced_holders small_disks needed_copies");
+}
+
+#[test]
+fn a_snapshot_replaces_a_damaged_file_that_it_would_have_linked() {
+    assert_reached(&pass(Scenario::Damage, 0..24), "damaged_links");
 }
 
 #[test]
@@ -49,9 +51,13 @@ fn a_node_that_has_just_voted_does_not_campaign() {
 
 #[test]
 fn one_disk_or_link_that_hangs_is_noticed_and_stops_nothing() {
-    let outcome = pass(Scenario::Stalls, 0..20);
+    let outcome = pass(Scenario::Stalls, 0..12);
     assert_reached(&outcome, "stalled_leaders stalled_followers full_starts dead_links");
-    assert_reached(&outcome, "distant_heirs");
+}
+
+#[test]
+fn the_lead_is_handed_on_to_a_node_that_the_leader_cannot_reach() {
+    assert_reached(&pass(Scenario::Heirs, 0..20), "distant_heirs");
 }
 
 #[test]

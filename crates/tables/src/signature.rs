@@ -22,8 +22,8 @@ const fn masks<const N: usize>(lengths: [u8; N]) -> [u128; N] {
 /// the bits that both have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Signature {
-    bits: u64,
-    known: u64,
+    pub(crate) bits: u64,
+    pub(crate) known: u64,
 }
 
 impl Signature {

@@ -4,17 +4,19 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all, select};
 use hopcheck_net::{Config, Format, Link, LinkError, Node, Releases, Role, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::clocks::{Offset, Reading, Steady, Survey, unix_us};
+use crate::lineage::is_same_node;
 use crate::{BEAT, REDIAL, SILENCE};
 
 pub const PRESENCE_SERVICE: &str = "presence";
@@ -193,8 +195,12 @@ impl Presence {
         }
     }
 
-    /// Answers the other log nodes' pings.
-    pub async fn answer_peers(&self, transport: &Transport) -> Infallible {
+    /// Answers the other log nodes' pings, and those of the `leader`, which this node's file may lack.
+    pub async fn answer_peers(
+        &self,
+        transport: &Transport,
+        leader: impl Fn() -> Option<Node>,
+    ) -> Infallible {
         let heard = |told: Option<MeasuredTime>| {
             let mut clocks = self.clocks.lock();
             if let Some(mut new) = told.filter(|_| clocks.timekeepers == 0) {
@@ -203,9 +209,27 @@ impl Presence {
                 clocks.last_told = Some(new);
             }
         };
-        let peers = self.config.nodes_with(Role::Log).filter(|it| it.name != self.own.name);
-        join_all(peers.map(|peer| answer(transport, (&self.own, peer), self.steady, heard))).await;
-        std::future::pending().await
+        let answer = |peer: Node| async move {
+            answer(transport, (&self.own, &peer), self.steady, heard).await
+        };
+        let listed = || self.config.nodes_with(Role::Log);
+        let unlisted = || leader().filter(|node| !listed().any(|it| is_same_node(it, node)));
+        let answer_unlisted = async {
+            loop {
+                let leader = unlisted();
+                let until_replaced = async {
+                    while unlisted() == leader {
+                        sleep(REDIAL).await;
+                    }
+                };
+                match leader.clone() {
+                    Some(node) => _ = select(pin!(answer(node)), pin!(until_replaced)).await,
+                    None => until_replaced.await,
+                }
+            }
+        };
+        let peers = listed().filter(|it| it.name != self.own.name).cloned();
+        join(join_all(peers.map(answer)), answer_unlisted).await.1
     }
 
     /// Waits a beat, and says whether a gateway and a verifier are both within reach.

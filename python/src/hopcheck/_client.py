@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from functools import partial
 from typing import Any, Literal, Self
 from urllib.parse import parse_qs, urlencode
 
@@ -147,7 +148,19 @@ class Client:
         its first verdict, or is refused if a later change has undone it.
         """
         flags = {"if_safe": if_safe, "dry_run": dry_run, "atomic": atomic}
-        return self._submit(list(changes), flags, deadline_ms, key)
+        verdicts: list[Verdict] = []
+        changes = list(changes)
+        if not if_safe or len(changes) <= _GATED_LINES:
+            return self._submit(changes, flags, deadline_ms, key)
+        with _repeating(lambda: self._withhold(verdicts)):
+            return self._submit(changes, flags, deadline_ms, key, verdicts=verdicts)
+
+    def _withhold(self, verdicts: list[Verdict]) -> None:
+        """The caller can't wait for a change before it has its verdict, so that mustn't run out."""
+        for offset in range(0, len(verdicts), _GATED_LINES):
+            some = verdicts[offset : offset + _GATED_LINES]
+            body = _body({"switch": it.switch, "seq": it.seq} for it in some if it.recorded)
+            self._lines("POST", _path("wait", withheld=True), body, _RENEW_S)
 
     def _submit(
         self,
@@ -156,6 +169,7 @@ class Client:
         deadline_ms: int | None = None,
         key: str | None = None,
         log: Log | None = None,
+        verdicts: list[Verdict] | None = None,
     ) -> list[Verdict]:
         if key == "":
             raise ValueError("a key can't be empty; give text that is unique to this submission")
@@ -169,8 +183,10 @@ class Client:
             and not atomic
             and not any(it.get("seq") or it.get("after") or "step" in it for it in changes)
         )
+        # Each step has the whole deadline, which the gateway keeps.
+        has_steps = not atomic and any("step" in it for it in changes[:1])
         size = _GATED_LINES if is_sliced else max(len(changes), 1)
-        verdicts: list[Verdict] = []
+        verdicts = [] if verdicts is None else verdicts
         reason = "deadline"
         try:
             for offset in range(0, max(len(changes), 1), size):
@@ -179,7 +195,7 @@ class Client:
                 body = _body(changes[offset : offset + size])
                 own = log or (Log() if is_gated else None)
                 verdicts += self._gateways.fetch(
-                    "POST", path, body, until, lambda it: _verdicts(it, atomic), own
+                    "POST", path, body, until, lambda it: _verdicts(it, atomic), own, has_steps
                 )
                 if own:
                     self._logs.note((it for it in verdicts[offset:] if it.recorded), own)
@@ -212,7 +228,7 @@ class Client:
                 if clearance := self._tell("wait", switch, seq, log):
                     # A change that has replaced it in the record waits for this install.
                     verdict = _not_undone(verdict)
-                    with self._kept_pending(switch, seq, log):
+                    with _repeating(partial(self._tell, "wait", switch, seq, log, _RENEW_S)):
                         install(verdict)
             except BaseException:
                 self._take_back(switch, seq, log)
@@ -239,19 +255,24 @@ class Client:
         """Says that a gated change is installed."""
         self._tell("confirm", switch, seq, self._logs.of(switch, seq))
 
-    def undo(self, switch: str, seq: int) -> Verdict:
-        """Records the inverse of a change that wasn't installed, under the switch's next `seq`."""
-        return self._undo(switch, seq, self._logs.of(switch, seq))
+    def undo(self, switch: str, seq: int, *, not_installed: bool = False) -> Verdict:
+        """Records the inverse of a change, under the switch's next `seq`.
 
-    def _undo(self, switch: str, seq: int, log: Log | None) -> Verdict:
-        path = _path("undo", switch=switch, seq=seq, attempt=_attempt())
+        If the change may have been installed, the inverse is pending. Its own sender can say that
+        it was `not_installed`.
+        """
+        return self._undo(switch, seq, self._logs.of(switch, seq), not_installed)
+
+    def _undo(self, switch: str, seq: int, log: Log | None, not_installed: bool) -> Verdict:
+        said = not_installed or None
+        path = _path("undo", switch=switch, seq=seq, attempt=_attempt(), not_installed=said)
         inverse = Verdict.from_json(self._lines("POST", path, b"", math.inf, log)[0])
         if log and inverse.result != "refused":
             self._logs.note([inverse], log)
         return inverse
 
     def _take_back(self, switch: str, seq: int, log: Log) -> Verdict:
-        if (inverse := self._undo(switch, seq, log)).result == "refused":
+        if (inverse := self._undo(switch, seq, log, not_installed=True)).result == "refused":
             raise Error(f"{switch} seq {seq} isn't installed, nor undone: {inverse.reason}")
         return inverse
 
@@ -263,20 +284,6 @@ class Client:
         if raw["install"] == "refused":
             raise Rejected(raw["detail"])
         return Clearance(raw["install"], raw.get("detail"))
-
-    @contextlib.contextmanager
-    def _kept_pending(self, switch: str, seq: int, log: Log) -> Iterator[None]:
-        def renew() -> None:
-            while not done.wait(_RENEW_S):
-                with contextlib.suppress(Error):
-                    self._tell("wait", switch, seq, log, _RENEW_S)
-
-        done = threading.Event()
-        threading.Thread(target=renew, daemon=True).start()
-        try:
-            yield
-        finally:
-            done.set()
 
     def edit(
         self, edits: Iterable[Mapping[str, Any]], *, if_safe: bool = False, dry_run: bool = False
@@ -513,6 +520,21 @@ class Client:
     ) -> list[Json]:
         until = time.monotonic() + wait_s
         return self._gateways.fetch(method, path, body, until, lambda it: list(_objects(it)), log)
+
+
+@contextlib.contextmanager
+def _repeating(renewal: Callable[[], object]) -> Iterator[None]:
+    def renew() -> None:
+        while not done.wait(_RENEW_S):
+            with contextlib.suppress(Error):
+                renewal()
+
+    done = threading.Event()
+    threading.Thread(target=renew, daemon=True).start()
+    try:
+        yield
+    finally:
+        done.set()
 
 
 def _not_undone(verdict: Verdict) -> Verdict:

@@ -115,11 +115,13 @@ class Gateways:
         until: float,
         read: Callable[[Iterator[bytes]], _T],
         meant: Log | None = None,
+        may_overrun: bool = False,
     ) -> _T:
         """What `read` makes of the blocks of a whole answer.
 
         `until` is a time by `time.monotonic`, and may be infinite. If `meant` has a name, the
-        call is for that log only. Otherwise it gets the name of the log that answers.
+        call is for that log only. Otherwise it gets the name of the log that answers. One that
+        `may_overrun` goes on past `until` for as long as its gateway is ready.
         """
         grace_s = len(body or b"") * _GRACE_A_BYTE_S
         log = meant.name if meant else None
@@ -127,7 +129,7 @@ class Gateways:
             try:
                 if not log and method != "GET" and path.startswith(_ALTERING):
                     log = self._followed_log(until)
-                with self.open(method, path, body, until, grace_s, log) as response:
+                with self.open(method, path, body, until, grace_s, log, may_overrun) as response:
                     if meant and not meant.name:
                         if not (name := response.getheader(_LINEAGE)):
                             raise HTTPException("the gateway has lost the log's leader")
@@ -163,6 +165,7 @@ class Gateways:
         until: float,
         grace_s: float = 0,
         log: str | None = None,
+        may_overrun: bool = False,
     ) -> Iterator[HTTPResponse]:
         """One attempt. It ends at `until`, or once its gateway has been outdone for `grace_s`."""
         address, done, outdone = self._current, threading.Event(), threading.Event()
@@ -173,7 +176,9 @@ class Gateways:
             if self._lease_left_s(connection.holder) < _LEASE_S / 3:
                 self._renew(address, connection.holder, until)
             watch = (address, connection.sock, connection.holder, until, grace_s, done, outdone)
-            threading.Thread(target=self._watch_over, args=watch, daemon=True).start()
+            threading.Thread(
+                target=self._watch_over, args=(*watch, may_overrun), daemon=True
+            ).start()
             # A gateway that turns a credential down may close before a long body is sent. Its
             # reason can still be read, and must be, or the call would be sent again without end.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError, *_TLS_CLOSED):
@@ -234,6 +239,7 @@ class Gateways:
         grace_s: float,
         done: threading.Event,
         outdone: threading.Event,
+        may_overrun: bool,
     ) -> None:
         outdone_at = math.inf
         while not done.wait(_CHECK_S):
@@ -242,8 +248,9 @@ class Gateways:
             better = better if time.monotonic() + _CHECK_S >= outdone_at + grace_s else None
             if not better and self._lease_left_s(holder) < _LEASE_S / 3:
                 with contextlib.suppress(OSError):
-                    self._renew(address, holder, until)
-            is_over = time.monotonic() >= until or self._lease_left_s(holder) <= 0
+                    self._renew(address, holder, math.inf if may_overrun else until)
+            is_late = time.monotonic() >= until and not (may_overrun and _is_ready(address))
+            is_over = is_late or self._lease_left_s(holder) <= 0
             if (better or is_over) and not done.is_set():
                 if better:
                     self._current = better

@@ -11,16 +11,19 @@
 mod bystanders;
 mod reading;
 mod splice;
+mod undated;
 mod zebra;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use hopcheck_client::Span;
 use hopcheck_feeds::ListedRules;
 use hopcheck_model::{Op, Prefix, Tables};
 use tokio::sync::mpsc::Sender;
 
+use self::undated::Undated;
 use self::zebra::Zebra;
 use crate::doubts::Doubt;
 use crate::dumps::Dumps;
@@ -37,6 +40,8 @@ const TICK: Duration = Duration::from_millis(10);
 /// The first that lists interfaces has the whole tables. One with no operations says that nothing
 /// happened until then.
 pub struct Observation {
+    /// If it stands for changes that may have happened as early as this.
+    pub since: Option<Instant>,
     pub at: Instant,
     pub ops: Vec<Op>,
     /// The router's rules have changed, even if no filter has.
@@ -79,10 +84,12 @@ pub struct Observer {
     rules: ListedRules,
     has_new_rules: bool,
     gap: Option<ObservationGap>,
+    undated: Option<Undated>,
     /// The events that are being applied are parts of one change, which is told after them.
     is_gathering: bool,
-    /// A route changed during the last reading, which didn't confirm it. Another is due when it is quiet.
+    /// A route may not be as the last reading had it. Another is due when it is quiet.
     is_unsure: bool,
+    has_advertised_routes: bool,
     /// When something expires, of which the kernel says nothing, and from when that may be looked into.
     expiry: Option<Instant>,
     rested_at: Instant,
@@ -103,8 +110,10 @@ impl Observer {
             rules: ListedRules::default(),
             has_new_rules: false,
             gap: None,
+            undated: None,
             is_gathering: false,
             is_unsure: false,
+            has_advertised_routes: false,
             expiry: None,
             rested_at: Instant::now(),
         })
@@ -124,14 +133,26 @@ impl Observer {
     pub fn run(mut self, mut queue: InputQueue) -> anyhow::Result<()> {
         self.forget = Some(queue.forget.clone());
         loop {
-            let now = Instant::now();
+            let (now, mut read_until) = (Instant::now(), queue.read_until());
+            let is_read = |it: &Undated| it.span.until <= read_until;
+            if self.undated.as_ref().is_some_and(is_read) {
+                self.handle(queue.drain()?, &mut queue)?;
+                self.undated.as_ref().is_some_and(is_read).then(|| self.end_undated());
+                continue;
+            }
             let input = match self.expiry.take_if(|it| now >= self.rested_at.max(*it)) {
                 // After what is waiting, which is older.
                 Some(_) => Ok([queue.drain()?, vec![(now, Input::Changed)]]
                     .into_iter()
                     .flatten()
                     .collect()),
-                None => queue.next(TICK).map(|it| vec![it]),
+                None => {
+                    let look_again = |_| {
+                        read_until = queue.read_until();
+                        queue.next(Duration::ZERO)
+                    };
+                    queue.next(TICK).or_else(look_again).map(|it| vec![it])
+                }
             };
             match input {
                 Ok(inputs) => self.handle(inputs, &mut queue)?,
@@ -140,7 +161,9 @@ impl Observer {
                     self.handle(vec![(now, Input::Compare)], &mut queue)?
                 }
                 // Without zebra it says nothing, not even that time has passed, so the switch goes stale.
-                Err(RecvTimeoutError::Timeout) if self.is_telling() => self.tell(now, Vec::new()),
+                Err(RecvTimeoutError::Timeout) if self.is_telling() && self.undated.is_none() => {
+                    self.tell(now.min(read_until), Vec::new())
+                }
                 Err(RecvTimeoutError::Timeout) => {}
             }
             self.see_if_zebra_has_settled()?;
@@ -194,6 +217,8 @@ impl Observer {
                     self.polled = dumps;
                     batch.push_back((at, ObservedEvent::Kernel(reconfigured(None))));
                 }
+                Input::Undated { since } => self.note_undated(Span { since, until: at }),
+                Input::Advertisement => self.is_unsure |= self.has_advertised_routes,
                 Input::Changed => batch.push_back((at, ObservedEvent::Kernel(reconfigured(None)))),
                 other => batch.push_back((at, ObservedEvent::Other(other))),
             }
@@ -251,7 +276,7 @@ impl Observer {
                 self.open_gap(self.told_at, ObservationGap::OfRoutes, "the kernel dropped messages")
             }
             ObservedEvent::Other(Input::Begin(neighbours, observations)) => {
-                self.listener = Some((*neighbours, observations));
+                (self.listener, self.undated) = (Some((*neighbours, observations)), None);
                 (self.tables, self.gap) = (Tables::default(), Some(ObservationGap::OfRoutes));
                 self.doubt_without_zebra(at);
             }
@@ -289,6 +314,7 @@ impl Observer {
         for event in events {
             let hops = event.route.hops.iter().filter_map(|it| Some((it.interface, it.gateway?)));
             self.dead_gateways.extend(hops.filter(|it| self.router.gateways.has_failed(it)));
+            self.has_advertised_routes |= event.route.may_be_advertised();
             self.expiry = reading::earliest(self.expiry, reading::look_after(&event.route));
             match self.zebra {
                 Some(_) => self.router.routes.apply_zebras(event),
@@ -304,7 +330,8 @@ impl Observer {
                 "one of several routes with the same metric changed",
             ),
             Some((_, after))
-                if after.premises.by_id().values().any(|it| hopcheck_feeds::is_of_a_backup(it)) =>
+                if after.premises.by_id().values().any(|it| hopcheck_feeds::is_of_a_backup(it))
+                    || after.routes.keys().any(|it| self.has_lacked(it.0)) =>
             {
                 self.tell_everything(at)?
             }
@@ -318,6 +345,10 @@ impl Observer {
             _ => {}
         }
         Ok(())
+    }
+
+    fn has_lacked(&self, vrf: hopcheck_model::VrfId) -> bool {
+        self.listener.as_ref().is_some_and(|it| it.0.absent_vrfs.contains(vrf))
     }
 
     fn knows_routes(&self) -> bool {
@@ -349,6 +380,7 @@ impl Observer {
         let (interfaces, around) = neighbours.declare(&device);
         let (mut tables, mut local) = self.router.tables(device, around);
         local.extend(containers);
+        neighbours.close_absent_vrfs(&mut tables);
         hopcheck_feeds::claim_filters(&mut tables);
         // A link that is shut loses its IPv6 addresses, and they must stay a link's.
         (tables.local, tables.interfaces) = (self.tables.local.clone(), interfaces);
@@ -383,9 +415,7 @@ impl Observer {
         ops.iter().for_each(|op| self.tables.apply(op));
         self.told_at = self.told_at.max(at);
         let has_new_rules = std::mem::take(&mut self.has_new_rules);
-        if let Some((_, observations)) = &self.listener {
-            drop(observations.blocking_send(Observation { at, ops, has_new_rules }));
-        }
+        self.pass_on(Observation { since: None, at, ops, has_new_rules });
     }
 }
 

@@ -14,6 +14,7 @@ use crate::doubts::Doubt;
 use crate::dumps::Dumps;
 use crate::events::{How, KernelEvent};
 use crate::inputs::InputQueue;
+use crate::ipv6_dumps::Ipv6Routes;
 use crate::netlink::{self, Dump};
 use crate::route::KernelRoute;
 use crate::router::Router;
@@ -45,8 +46,7 @@ pub(super) struct RouterReading {
     pub router: Router,
     /// What the kernel announced meanwhile.
     pub meanwhile: Vec<KernelEvent>,
-    /// IPv6's list begins again after a change, and passes over as many routes as it had given. So
-    /// after a deletion it may lack any route.
+    /// Deletions have torn IPv6's list, and further dumps haven't covered every seam.
     pub may_lack_ipv6: bool,
     pub ended: Instant,
 }
@@ -134,6 +134,8 @@ impl Observer {
             if self.gap.is_none() {
                 break;
             }
+            // The gap's rule covers the rest, however long that takes.
+            self.end_undated();
         }
         Ok(())
     }
@@ -157,32 +159,45 @@ impl Observer {
     ) -> anyhow::Result<RouterReading> {
         let Dumped { began, mut expiry, mut router, ipv4, ipv6_began, ipv6 } =
             until_read(|| self.dump());
-        let mut events = self.events_of(queue.drain()?)?;
-        let ended = Instant::now();
-
-        // A kernel without IPv6 lists every family instead.
-        for (family, dump) in [(Family::V4, &ipv4), (Family::V6, &ipv6)] {
-            for message in dump.messages() {
-                let Some((dst, route)) = netlink::route(&message)? else { continue };
-                let route = KernelRoute::new(&route);
-                if route.has_expired() {
-                    expiry = earliest(expiry, Some(ended + WHILE_EXPIRED));
-                } else if dst.family() == family {
-                    expiry = earliest(expiry, look_after(&route));
-                    router.add_dumped(dst, route);
-                }
-            }
-        }
-        let known = self.router.routes.iter().filter_map(|it| look_after(it.1));
-        self.expiry = earliest(expiry, known.filter(|it| *it > began).min());
-        self.rested_at = Instant::now() + began.elapsed() * REST;
         self.is_unsure = false;
-
+        let mut events = self.events_of(queue.drain()?)?;
         let deletes_ipv6 = |(at, event): &(Instant, ObservedEvent)| {
             let route = event.route().filter(|_| *at >= ipv6_began);
             route.is_some_and(|it| it.how == How::Deleted && it.dst.family() == Family::V6)
         };
-        let may_lack_ipv6 = !ipv6.is_in_one_piece() && events.iter().any(deletes_ipv6);
+        let is_torn = !ipv6.is_in_one_piece() && events.iter().any(deletes_ipv6);
+        let completed = is_torn.then(|| until_read(|| Ipv6Routes::completing(&ipv6)));
+        if is_torn {
+            events.append(&mut self.events_of(queue.drain()?)?);
+        }
+        let may_lack_ipv6 = completed.as_ref().is_some_and(|it| !it.is_whole());
+        let ended = Instant::now();
+
+        self.has_advertised_routes = false;
+        // A kernel without IPv6 lists every family instead.
+        let mut add = |family, dst: Prefix, route: KernelRoute| {
+            self.has_advertised_routes |= route.may_be_advertised();
+            if route.has_expired() {
+                expiry = earliest(expiry, Some(ended + WHILE_EXPIRED));
+            } else if dst.family() == family {
+                expiry = earliest(expiry, look_after(&route));
+                router.add_dumped(dst, route);
+            }
+        };
+        let whole =
+            [(Family::V4, &ipv4)].into_iter().chain((!is_torn).then_some((Family::V6, &ipv6)));
+        for (family, dump) in whole {
+            for message in dump.messages() {
+                let Some((dst, route)) = netlink::route(&message)? else { continue };
+                add(family, dst, KernelRoute::new(&route));
+            }
+        }
+        let completed = completed.into_iter().flat_map(|it| it.routes);
+        completed.for_each(|(dst, route)| add(Family::V6, dst, route));
+        let known = self.router.routes.iter().filter_map(|it| look_after(it.1));
+        self.expiry = earliest(expiry, known.filter(|it| *it > began).min());
+        self.rested_at = Instant::now() + began.elapsed() * REST;
+
         let kernels = |it: &(_, ObservedEvent)| {
             if let ObservedEvent::Kernel(it) = &it.1 { Some(it.clone()) } else { None }
         };
@@ -240,7 +255,8 @@ impl Observer {
             };
         }
         let is_known = |dst| self.router.routes.get(dst) == routes.get(dst);
-        self.is_unsure = read.iter().any(|(dst, read)| routes.get(*dst) != read && !is_known(*dst));
+        self.is_unsure |=
+            read.iter().any(|(dst, read)| routes.get(*dst) != read && !is_known(*dst));
         let at = reading.ended;
         if is_whole {
             self.is_unsure |= reading.make_whole(&self.router.routes);

@@ -26,14 +26,18 @@ impl Observer {
         batch.front()?.1.reconfiguration()?;
         let (first, interface) = bystanders.cause(batch);
         let last = batch.iter().rposition(|(_, event)| event.spoils_a_reading())?;
-        let mut settings = HashSet::new();
+        let mut settings = HashMap::new();
         for (place, (_, event)) in batch.range(..=last).enumerate() {
             let is_part = match (event, event.reconfiguration(), event.route()) {
                 (_, Some(it), _) => {
                     (place == first
                         || bystanders.have(it)
                         || interface.is_some() && it.interface == interface)
-                        && it.setting.as_ref().is_none_or(|it| settings.insert(it))
+                        && it
+                            .setting
+                            .as_ref()
+                            .and_then(|own| settings.insert(own, it.may_repeat))
+                            .is_none_or(|last| last && it.may_repeat)
                 }
                 (.., Some(route)) => route.may_follow_from(interface) || route.is_link_local(),
                 (ObservedEvent::Other(input), ..) => {

@@ -30,6 +30,8 @@ pub(super) struct UnsentChange {
     pub count: u64,
     /// If it stands for several, the time of the first.
     pub merged_since_us: Option<i64>,
+    /// If it may have happened as early as this.
+    pub undated_since_us: Option<i64>,
 }
 
 #[derive(Default)]
@@ -55,11 +57,16 @@ impl UnsentChanges {
         self.entries.front()
     }
 
-    pub fn push(&mut self, observed: Observed) {
+    pub fn push(&mut self, observed: Observed, undated_since_us: Option<i64>) {
         self.entries.pop_back_if(|it| !it.is_a_change());
         self.waiting_ops += observed.ops.len();
         self.count += u64::from(observed.is_a_change());
-        self.entries.push_back(UnsentChange { observed, count: self.count, merged_since_us: None });
+        self.entries.push_back(UnsentChange {
+            observed,
+            count: self.count,
+            merged_since_us: None,
+            undated_since_us,
+        });
         // The oldest is as good as merged already, however large it is.
         while self.waiting_ops - self.entries[0].observed.ops.len() > MOST_WAITING_OPS {
             self.merge_oldest();
@@ -69,7 +76,8 @@ impl UnsentChanges {
     fn merge_oldest(&mut self) {
         let first = self.entries.pop_front().expect("there are two");
         let second = &mut self.entries[0];
-        second.merged_since_us = first.merged_since_us.or(Some(first.observed.time_us));
+        second.merged_since_us =
+            first.merged_since_us.or(first.undated_since_us).or(Some(first.observed.time_us));
         second.observed.has_new_rules |= first.observed.has_new_rules;
         for op in first.observed.ops.into_iter().chain(std::mem::take(&mut second.observed.ops)) {
             self.waiting_ops -= 1;

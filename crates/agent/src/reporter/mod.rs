@@ -23,6 +23,7 @@ pub use self::backlog::Observed;
 use self::backlog::{UnsentChange, UnsentChanges};
 pub use self::readings::DueReading;
 use self::readings::Fetch;
+use crate::doubts::Doubt;
 use crate::key::Key;
 use crate::mirror::Mirror;
 
@@ -155,7 +156,12 @@ impl Reporter {
     }
 
     pub fn handle_observed(&mut self, observed: Observed) {
-        self.backlog.push(observed);
+        self.backlog.push(observed, None);
+    }
+
+    /// It stands for changes that may have happened at any time after this one.
+    pub fn handle_undated(&mut self, since_us: i64, observed: Observed) {
+        self.backlog.push(observed, Some(since_us));
     }
 
     /// The next report, with the id under which its answers are to be handed in.
@@ -224,8 +230,12 @@ impl Reporter {
         let UnsentChange {
             observed: Observed { time_us, mut ops, has_new_rules },
             merged_since_us,
+            undated_since_us,
             ..
         } = entry;
+        let is_merged = merged_since_us.is_some();
+        let after_the_last = |it: i64| self.time_us.map_or(it, |last| it.max(last + 1));
+        let merged_since_us = merged_since_us.or(undated_since_us.map(after_the_last));
         self.before_end_us =
             self.before_end_us.or(self.time_us).filter(|_| Op::only_end_unmodelled(&ops));
         let time_us =
@@ -239,7 +249,10 @@ impl Reporter {
         }
         self.installed = self.installed();
         if let Some(since_us) = merged_since_us {
-            self.send_gap(since_us);
+            match is_merged || ops.iter().any(|it| it.written() == Doubt::Reading.end().written()) {
+                true => self.send_gap(since_us),
+                false => self.send_undated(since_us, &ops),
+            }
             // The record may have a local prefix that the router's tables never had.
             let is_news = |op: &Op| match Key::of(op) {
                 Some(Key::Local(_)) | None => true,

@@ -1,5 +1,6 @@
 //! Makes the reports that bring the record to the switch's tables.
 
+use hopcheck_client::Span;
 use hopcheck_model::{Change, Meta, Op, Seq, Tables, limits};
 
 use super::{Reporter, SeqTurn};
@@ -11,6 +12,7 @@ const PIECE_BYTES: usize = 8 << 20;
 /// A change with no more operations than this isn't weighed.
 const FEW_OPS: usize = 100;
 const UNCHECKED_META: &str = r#"{"unchecked": "the agent didn't see every state of this switch"}"#;
+const UNDATED_META: &str = r#"{"unchecked": "the agent didn't see just when this switch changed"}"#;
 const NEVER_SEEN: &str = r#"{"agent": "a recorded change never showed up on the switch"}"#;
 const NEVER_INSTALLED: &str =
     r#"{"agent": "a recorded change never showed up on the switch", "never_installed": true}"#;
@@ -23,15 +25,30 @@ enum ReportKind {
         is_sure: bool,
     },
     Resync,
+    /// It begins or ends the doubts of a vague span.
+    Undated,
 }
 
 impl Reporter {
     /// The rule stands for the whole time, so that no rewind judges others on tables that were gone.
     pub(super) fn send_gap(&mut self, since_us: i64) {
+        self.send_doubts(
+            since_us,
+            [vec![Doubt::Unseen.begin()], vec![Doubt::Unseen.end()]],
+            ReportKind::Write,
+        );
+    }
+
+    /// Likewise, for just the packets that a change bears on.
+    pub(super) fn send_undated(&mut self, since_us: i64, change: &[Op]) {
+        self.send_doubts(since_us, Span::doubts_for(change), ReportKind::Undated);
+    }
+
+    fn send_doubts(&mut self, since_us: i64, [begin, end]: [Vec<Op>; 2], kind: ReportKind) {
         let time_us = self.time_us.replace(since_us - 1);
-        self.send(vec![Doubt::Unseen.begin()], ReportKind::Write);
+        self.send(begin, kind);
         self.time_us = self.time_us.max(time_us);
-        self.send(vec![Doubt::Unseen.end()], ReportKind::Write);
+        self.send(end, kind);
     }
 
     /// Sends all that is known of the router, in place of whatever the record has.
@@ -127,6 +144,7 @@ impl Reporter {
         let is_gap = is_of(Doubt::Unseen) || is_of(Doubt::Reading);
         let meta = match kind {
             _ if is_gap => Some(UNCHECKED_META),
+            ReportKind::Undated => Some(UNDATED_META),
             ReportKind::Correction { is_sure: true } => Some(NEVER_INSTALLED),
             ReportKind::Correction { is_sure: false } => Some(NEVER_SEEN),
             _ => None,

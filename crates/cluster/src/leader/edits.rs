@@ -12,7 +12,7 @@ use super::gating::Reply;
 use super::orders::StepKind;
 use super::recalling::sending_of;
 use super::{Leader, Tag, Taken};
-use crate::message::{EditFile, GateMode, Undo};
+use crate::message::{EditFile, GateMode, Undo, UndoTerms};
 
 #[derive(Clone, Debug)]
 pub enum EditOutcome {
@@ -71,20 +71,20 @@ impl Leader {
     }
 
     pub fn undo(&mut self, undo: Undo) -> Result<PendingEdit, String> {
-        self.undo_with_right(undo, true)
+        self.undo_on_terms(undo, UndoTerms::not_installed(true))
     }
 
-    pub fn undo_with_right(
+    pub fn undo_on_terms(
         &mut self,
         mut undo: Undo,
-        may_expect_anything: bool,
+        terms: UndoTerms,
     ) -> Result<PendingEdit, String> {
         undo.attempt = self.attempt_in_gate(StepKind::Undo, undo.attempt);
         // A copy of an undo that is recorded gets its verdict, whatever an edit has removed since.
         let switch = self.network.past_switch_id(&undo.switch);
         let switch = switch.ok_or_else(|| format!("there is no switch {:?}", undo.switch))?;
         Ok(self.begin_edit(Some(undo.attempt), |gate, id, view| {
-            gate.handle_undo(id, switch, undo, may_expect_anything, view)
+            gate.handle_undo(id, switch, undo, terms, view)
         }))
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hopcheck_gate::{Gate, InstallOutput, TimedReport, Uninstalled};
 use hopcheck_ledger::{Entry, Placed};
-use hopcheck_model::{Footprint, Notice, Op, Position, Seq, SwitchId, Written};
+use hopcheck_model::{Footprint, Notice, Position, Seq, SwitchId};
 use hopcheck_order::Stamp;
 
 use super::batches::Proposed;
@@ -31,16 +31,13 @@ impl Leader {
         narrowed: Option<Footprint>,
         is_gated: bool,
     ) {
-        // A step that only declares something, or casts doubt, alters no path.
-        if let [change] = &placed.step.changes[..]
-            && change.ops.iter().any(is_installed)
+        // An atomic step has an untimed stamp, whatever times its lines have.
+        if let Some(stamp) = placed.stamp.filter(|it| !is_gated && !it.unchecked)
+            && let Some(report) = TimedReport::of(placed.position, &placed.step)
         {
             let footprint = || narrowed.clone().unwrap_or_else(|| placed.step.footprint());
-            self.note_if_timed(
-                (placed.position, placed.stamp),
-                (change.switch, change.seq),
-                footprint,
-            );
+            let Gate { installs, pending, .. } = &mut self.gating.gate;
+            installs.handle_timed(TimedReport { at_us: stamp.at_us, ..report }, footprint, pending);
         }
         let step = (placed.position, placed.step.clone());
         let blobs = self.with_gate(|gate, view| {
@@ -92,7 +89,8 @@ impl Leader {
 
     /// Like any notice, each waits for its change's verdict to be stored.
     fn publish_unchecked(&mut self) {
-        let reports = self.gating.gate.installs.take_unchecked(self.verdicts.stored());
+        let unchecked = self.gating.gate.installs.take_unchecked(self.verdicts.stored());
+        let Some((reports, told)) = unchecked else { return };
         let mut notices = Vec::from_iter(reports.iter().take(MOST_NOTICES).map(|it| Notice {
             position: self.sequencer.position(),
             switch: self.network.switch_name(it.switch).clone(),
@@ -102,15 +100,21 @@ impl Leader {
         }));
         if let Some(last) = notices.last_mut() {
             last.others = reports.len().saturating_sub(MOST_NOTICES);
-            self.log(&Entry::Notices(notices));
+            self.log(&Entry::Together(vec![Entry::Notices(notices), entry_of(told)]));
         }
     }
 
     pub(super) fn advance_installs(&mut self) {
         self.publish_unchecked();
         let last = self.last_placed();
-        let InstallOutput { blobs, answers, lookup } =
+        let InstallOutput { blobs, answers, unrecorded, lookup } =
             self.with_gate(|gate, view| gate.installs.advance(last, &gate.pending, view));
+        for &switch in &unrecorded {
+            self.gating.blind.demand_resync(switch, self.sequencer.placed_seq(switch), self.now_us);
+        }
+        if !unrecorded.is_empty() {
+            self.log_blind_spots();
+        }
         if !blobs.is_empty() {
             self.log(&Entry::Together(blobs.into_iter().map(entry_of).collect()));
         }
@@ -131,9 +135,4 @@ impl Leader {
             }
         }
     }
-}
-
-fn is_installed(op: &Op) -> bool {
-    use Written::{Interfaces, Local, Premise, Unmodelled};
-    !matches!(op.written(), Some(Interfaces | Local(_) | Premise(_) | Unmodelled(_)))
 }

@@ -81,6 +81,9 @@ impl Leader {
         narrowed.take_if(|_| !self.targets.is_empty());
         self.reviewer.handle_step(placed.position, &placed.step, placed.stamp, &self.sequencer);
         self.gating.blind.handle_placed(&placed.step, self.now_us);
+        for switch in placed.step.changes.iter().map(|it| it.switch) {
+            self.sequencer.settle_refusals(switch, self.gating.blind.first_owed_us(switch));
+        }
         self.gating.blind.agents.handle_placed(&placed.step, self.now_us);
         self.log_agents();
         // An edit has no waiters, and nobody confirms one.

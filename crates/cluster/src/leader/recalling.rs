@@ -9,6 +9,7 @@ use std::iter::{empty, once};
 use hopcheck_gate::attempt_of_step;
 use hopcheck_ledger::ShelfFilters;
 
+use super::copies::{of_change, of_refused, of_submitted};
 use super::orders::StepKind;
 use super::{Leader, LinkId};
 use crate::message::{GateMode, Sending, ToLeader};
@@ -64,24 +65,26 @@ impl Leader {
     }
 
     fn recalls_all_of(&mut self, message: &ToLeader) -> bool {
+        let network = &self.network.clone();
+        let of_line = |((_, sending), change): &(_, _)| of_change(network, *sending, change);
         match message {
-            ToLeader::Submit(changes) => self.recall(changes.iter().map(|it| it.sending), empty()),
-            ToLeader::SubmitStep(lines) => {
-                self.recall(lines.iter().map(|((_, sending), _)| *sending), empty())
+            ToLeader::Submit(changes) => {
+                self.recall(changes.iter().flat_map(|it| of_submitted(network, &it)), empty())
             }
+            ToLeader::SubmitStep(lines) => self.recall(lines.iter().flat_map(of_line), empty()),
             ToLeader::IfSafe(lines) => self.recall(
-                lines.iter().map(|((_, sending), ..)| *sending),
+                lines.iter().flat_map(|((_, sending), _, it)| of_change(network, *sending, it)),
                 lines.iter().map(|(_, attempt, change)| attempt_of_step(*attempt, once(change))),
             ),
             ToLeader::Gate(gate) => {
                 let step = once(gate).filter(|it| it.mode == GateMode::IfSafe);
                 self.recall(
-                    gate.changes.iter().map(|((_, sending), _)| *sending),
+                    gate.changes.iter().flat_map(of_line),
                     step.map(|it| attempt_of_step(it.attempt, it.changes.iter().map(|it| &it.1))),
                 )
             }
             ToLeader::Refuse(lines) => {
-                self.recall(lines.iter().filter_map(|it| it.sending), empty())
+                self.recall(lines.iter().filter_map(of_refused).flatten(), empty())
             }
             _ => true,
         }

@@ -53,7 +53,7 @@ pub fn waivers_in(head: &Head) -> Vec<Waiver> {
 
 pub struct Waivers {
     /// Oldest first, the expired too.
-    all: Vec<Waiver>,
+    pub all: Vec<Waiver>,
     /// None is in force from this time on.
     until_us: u64,
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Engine, contain};
 use hopcheck_ledger::Placed;
 use hopcheck_model::{Judgement, Position, Step};
 use hopcheck_order::{Stamp, Timing};
@@ -78,7 +78,8 @@ impl Rechecks {
             let (mailbox, clock) = (self.mailbox.clone(), self.host.clock);
             let _job = Job(self.host.pool.spawn(Class::Audit, move || {
                 let began = clock();
-                let judgement = sample.before.recheck(&sample.step, MOST_WORK);
+                let judgement =
+                    contain(|| sample.before.recheck(&sample.step, MOST_WORK)).flatten();
                 mailbox.post(Rechecked { position, judgement, took: clock() - began });
             }));
             self.stage = Stage::Searching { _job };

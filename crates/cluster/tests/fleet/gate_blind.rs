@@ -100,7 +100,7 @@ fn a_gated_change_does_not_stand_for_the_report_that_a_held_one_waits_for() {
 }
 
 /// Of switch 1, with its tables in the base.
-fn resync(seq: u64) -> Change {
+pub fn resync(seq: u64) -> Change {
     let ops = [Op::Clear].into_iter().chain(Ring::new(0).base.swap_remove(1).ops).collect();
     Change { resync: true, ops, ..empty(1, seq, &[]) }
 }
@@ -128,6 +128,22 @@ fn a_switch_is_blind_again_if_the_resync_that_made_it_known_is_undone() {
 }
 
 #[test]
+fn the_changes_behind_an_undone_resync_can_be_undone_too() {
+    let mut world = ring_world();
+    world.refuse(&route(1, 1, "10.0.8.1", "host"));
+    assert_eq!(world.ask(GateMode::IfSafe, vec![resync(1)]).result, Outcome::Safe);
+    ["10.0.8.2", "10.0.8.3"].into_iter().for_each(|it| world.pass("s1", it));
+    for seq in 1..=3 {
+        world.take_back("s1", seq);
+        world.replace_leader();
+        assert_eq!(world.blind(), ["s1"]);
+    }
+    world.submit(resync(7));
+    world.run_until("it is answered", World::is_answered);
+    assert!(world.blind().is_empty());
+}
+
+#[test]
 fn a_resync_from_before_a_restore_leaves_its_switch_blind() {
     let mut world = ring_world();
     let timed =
@@ -144,6 +160,20 @@ fn a_resync_from_before_a_restore_leaves_its_switch_blind() {
             stays_blind
         );
     }
+}
+
+#[test]
+fn so_it_does_if_the_switch_was_blind_before() {
+    let mut world = ring_world();
+    world.restore();
+    world.ticks(300);
+    let old = Change { time_us: Some(world.leader.now_us() as i64), ..resync(1) };
+    world.ticks(300);
+    world.restore();
+    world.submit(old);
+    world.run_until("it is answered", World::is_answered);
+    let spots = world.leader.status().blind_spots;
+    assert!(spots.iter().any(|it| &*it.switch == "s1" && it.cause == BlindCause::Restored));
 }
 
 #[test]

@@ -4,6 +4,7 @@
 mod backlogs;
 mod early_intents;
 mod filters;
+mod gaps;
 mod gate;
 mod gate_backlogs;
 mod gate_blind;

@@ -406,6 +406,41 @@ fn a_report_that_was_installed_before_a_change_in_its_cut_is_unchecked() {
 }
 
 #[test]
+fn so_it_is_once_however_late_either_is_heard_of() {
+    let cases = ["late", "paused", "failover", "told", "many", "step"];
+    let notices = cases.map(|case| {
+        let mut lab = Lab::new();
+        assert!(lab.gates("s1", &out_of("10.0.8.0/25", "host")));
+        lab.says.last_seq = Seq(2);
+        for host in (0..300).filter(|_| case == "many") {
+            assert!(lab.gates("s3", &out_of(&format!("10.0.8.{}", host % 128), "host")));
+        }
+        lab.ticks(5);
+        let time_us = lab.world.leader.now_us();
+        let report = lab.world.change("s2", r#""seq": 1,"#, &[&out_of("10.0.8.0/25", "host")]);
+        let report = Change { time_us: Some(time_us as i64 + 1), ..report };
+        lab.s2_says.last_seq = Seq(1);
+        match case {
+            "late" => {}
+            "step" => _ = lab.world.report_step(std::slice::from_ref(&report)),
+            _ => lab.world.submit(report.clone()),
+        }
+        lab.stalled_at_us = ["paused", "failover"].contains(&case).then_some(time_us);
+        lab.ticks(SECOND);
+        ["failover", "told"].contains(&case).then(|| lab.world.replace_leader_after(0));
+        lab.ticks(SECOND);
+        lab.stalled_at_us = None;
+        lab.confirm(2);
+        lab.ticks(SECOND);
+        (case == "late").then(|| lab.world.submit(report));
+        lab.ticks(SECOND);
+        let notices = lab.world.ledger.notices(Position(1), 0, 9).unwrap().into_iter();
+        (case, notices.filter(|it| it.notice.switch == "s2" && it.notice.unchecked).count())
+    });
+    assert_eq!(notices, cases.map(|it| (it, 1)));
+}
+
+#[test]
 fn only_what_takes_back_a_change_that_was_never_installed_is_a_retraction() {
     let delete = r#"{"op": "delete_route", "dst": "10.0.8.1"}"#;
     for (meta, is_installed, retracts) in [

@@ -297,12 +297,6 @@ fn storm(hold_up: fn(&mut World)) {
 fn each_short_term_stores_some_of_a_backlog_that_must_be_weighed() {
     const CHANGES: u64 = 2000;
     let (mut world, _) = start(1, 2, 1, Settings::default());
-    let pass = |world: &mut World, ticks| {
-        for _ in 0..ticks {
-            (0..4).for_each(|switch| world.report_progress(switch, world.leader.now_us()));
-            world.tick();
-        }
-    };
     pass(&mut world, 100);
     world.pause_verifiers(true);
     for seq in 1..=CHANGES {
@@ -319,4 +313,35 @@ fn each_short_term_stores_some_of_a_backlog_that_must_be_weighed() {
         pass(&mut world, 200);
     }
     assert_eq!(world.ledger.head().stored, Position(CHANGES));
+}
+
+#[test]
+fn and_ends_some_of_a_backlog_of_rewinds() {
+    const CHANGES: u64 = 3000;
+    let (mut world, _) = start(1, 2, 1, Settings::default());
+    pass(&mut world, 100);
+    world.verifiers.values_mut().for_each(|it| it.rewound_a_tick = 5);
+    for seq in 1..=CHANGES {
+        let time_us = Some((world.leader.now_us() + seq) as i64);
+        world.submit(Change { time_us, ..route(1, seq, "10.0.8.0/24", "left") });
+    }
+    pass(&mut world, 30);
+    assert!(world.leader.status().oldest_case.is_some());
+    for _ in 0..CHANGES / 512 + 2 {
+        world.replace_leader();
+        ["a", "b"].iter().for_each(|name| world.start_verifier(name, name));
+        world.verifiers.values_mut().for_each(|it| it.rewound_a_tick = 5);
+        pass(&mut world, 300);
+    }
+    assert_eq!(world.ledger.head().stored, Position(CHANGES));
+    assert_eq!(world.leader.status().oldest_case.map(|it| it.position), None);
+    assert_eq!(world.ledger.head().notices, 0, "none was given up");
+}
+
+/// All switches are sources, and keep up.
+fn pass(world: &mut World, ticks: u64) {
+    for _ in 0..ticks {
+        (0..4).for_each(|switch| world.report_progress(switch, world.leader.now_us()));
+        world.tick();
+    }
 }

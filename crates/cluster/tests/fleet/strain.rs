@@ -114,6 +114,27 @@ fn slower_verifiers_get_fewer_of_the_steps() {
 
 #[test]
 fn a_shard_that_is_far_behind_is_fed_from_the_ledger_and_stops_no_other() {
+    let (mut world, mut ring, [judge, standby]) = leave_a_shard_far_behind();
+    // A standby that fell behind would read the log by itself, and might answer everything first.
+    world.verifiers.get_mut(&*standby).unwrap().paused = true;
+    world.run_until("some is read back", |world| world.feeds_read > 10);
+    assert!(!world.is_answered());
+    world.kill_verifier(&judge);
+    world.pause_verifiers(false);
+    ring.check(&mut world);
+}
+
+#[test]
+fn a_judge_that_is_far_behind_may_die_beside_a_standby_that_is_catching_up_too() {
+    let (mut world, mut ring, [judge, _]) = leave_a_shard_far_behind();
+    world.run_until("some is read back", |world| world.feeds_read > 0);
+    assert!(!world.is_answered());
+    world.kill_verifier(&judge);
+    ring.check(&mut world);
+}
+
+/// Also gives that shard's judge and its standby.
+fn leave_a_shard_far_behind() -> (World, Ring, [String; 2]) {
     let (mut world, mut ring) = start(24, &THREE, Some(2));
     world.stuck = Some(ShardId(world.leader.status().shards[0].id));
     // More than the 64 MiB that the leader holds of steps.
@@ -130,14 +151,7 @@ fn a_shard_that_is_far_behind_is_fed_from_the_ledger_and_stops_no_other() {
     assert_eq!((world.waiting.len(), answered), (0, 300));
     world.stuck = None;
     let replicas = world.leader.status().shards.remove(0).replicas;
-    let [judge, standby] = [0, 1].map(|it| replicas[it].verifier.clone());
-    // A standby that fell behind would read the log by itself, and might answer everything first.
-    world.verifiers.get_mut(&*standby).unwrap().paused = true;
-    world.run_until("some is read back", |world| world.feeds_read > 10);
-    assert!(!world.is_answered());
-    world.kill_verifier(&judge);
-    world.pause_verifiers(false);
-    ring.check(&mut world);
+    (world, ring, [0, 1].map(|it| replicas[it].verifier.clone()))
 }
 
 #[test]

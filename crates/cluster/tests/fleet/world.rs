@@ -53,6 +53,8 @@ pub struct Verifier {
     pub question_ticks: u64,
     /// How many steps it weighs in a tick, besides.
     pub weighed_a_tick: u64,
+    /// Likewise for a rewind.
+    pub rewound_a_tick: u64,
     ticks_at_question: u64,
     /// The chance in each tick that the tables for a fork come.
     pub fork_chance: f64,
@@ -210,6 +212,7 @@ impl World {
             is_slow: false,
             question_ticks: 0,
             weighed_a_tick: u64::MAX,
+            rewound_a_tick: u64::MAX,
             ticks_at_question: 0,
             fork_chance: 1.0,
             forked: Vec::new(),
@@ -566,6 +569,12 @@ impl Verifier {
             && let Task::Weigh(steps) = &review.task
         {
             return self.question_ticks + steps.len() as u64 / self.weighed_a_tick;
+        }
+        if let Question::Review(review) = question
+            && let Task::Rewind { late, fresh, .. } = &review.task
+        {
+            let steps = late.len() as u64 + fresh.end.0 - fresh.start.0;
+            return self.question_ticks + steps / self.rewound_a_tick;
         }
         self.question_ticks
     }

@@ -32,11 +32,17 @@ pub fn subnet(number: usize) -> String {
 /// Leaf `N` has 10.0.`N`.0/24 behind its port `h`, and a spare edge port `g`. A link's port is named after
 /// its peer. All VRFs but the first are empty.
 pub fn fabric(leaves: usize, spines: usize, vrfs: usize) -> Case {
+    fabric_with_ports(leaves, spines, vrfs, 0)
+}
+
+/// Each leaf has so many more edge ports, from `p0` on.
+pub fn fabric_with_ports(leaves: usize, spines: usize, vrfs: usize, ports: usize) -> Case {
     let names = |stem, count| Vec::from_iter((0..count).map(|it| format!("{stem}{it}")));
     let (leaves, spines, mut vrfs) =
         (names("leaf", leaves), names("spine", spines), names("vrf", vrfs));
     vrfs[0] = "default".into();
-    let switches = leaves.iter().map(|it| json!({"name": it, "edge_ports": ["h", "g"]}));
+    let edges = [vec!["h".into(), "g".into()], names("p", ports)].concat();
+    let switches = leaves.iter().map(|it| json!({"name": it, "edge_ports": edges}));
     let switches = switches.chain(spines.iter().map(|it| json!({"name": it, "transit": true})));
     let links = leaves.iter().flat_map(|a| spines.iter().map(move |b| [a, b, b, a]));
     let mut case = empty(

@@ -82,7 +82,11 @@ impl Engine {
         })
     }
 
-    fn auditing<T>(&mut self, part: &Scope, work: impl FnOnce(&Plane, &mut Walker) -> T) -> T {
+    pub(super) fn auditing<T>(
+        &mut self,
+        part: &Scope,
+        work: impl FnOnce(&Plane, &mut Walker) -> T,
+    ) -> T {
         self.across_within(&Step::default(), Some(part), |plane, walker| {
             Job::Audit.run(plane, walker, work)
         })
@@ -141,19 +145,31 @@ fn parts(
     class: &Class,
     set_of: &mut impl FnMut(&mut Walker, &Class) -> Option<Set>,
 ) -> Option<Vec<(MatchExcept, KeyRange)>> {
-    let (plane, omissions) = (class.plane, walker.nesting.omissions);
-    (!plane.budget.is_spent()).then_some(())?;
-    plane.forget_many_stacks();
-    walker.tidy(&plane.settings);
-    walker.bdd.allow(plane.settings.work_limit);
-    let set = set_of(walker, class)?;
-    let set = class.focused(&mut walker.bdd, set);
-    (!walker.bdd.exhausted() && walker.nesting.omissions == omissions).then_some(())?;
+    let set = walker.within_limits(class.plane, |walker| {
+        let set = set_of(walker, class)?;
+        Some(class.focused(&mut walker.bdd, set))
+    })?;
     let key = |dst| Key { dst, ..class.dest.first() };
     let parts = matches_of(&mut walker.bdd, set, class.dest.prefix)?.into_iter();
     let keys =
         |dsts: RangeInclusive<u128>| KeyRange { first: key(*dsts.start()), last: key(*dsts.end()) };
     Some(parts.map(|(dsts, fields)| (fields, keys(dsts))).collect())
+}
+
+impl Walker {
+    /// Does the work on one class. `None` if that is too complex.
+    pub(super) fn within_limits<T>(
+        &mut self,
+        plane: &Plane,
+        work: impl FnOnce(&mut Self) -> Option<T>,
+    ) -> Option<T> {
+        let omissions = self.nesting.omissions;
+        (!plane.budget.is_spent()).then_some(())?;
+        plane.forget_many_stacks();
+        self.tidy(&plane.settings);
+        self.bdd.allow(plane.settings.work_limit);
+        work(self).filter(|_| !self.bdd.exhausted() && self.nesting.omissions == omissions)
+    }
 }
 
 /// Disjoint ones are preferred, since a sweep follows a header of each.
@@ -176,7 +192,7 @@ fn matches_of(
 }
 
 /// A prefix, less the classes inside it.
-fn own_ranges(plane: &Plane, dest: Dest) -> Vec<KeyRange> {
+pub(super) fn own_ranges(plane: &Plane, dest: Dest) -> Vec<KeyRange> {
     let (mut ranges, mut next) = (Vec::new(), Some(dest.first()));
     for inner in plane.classes_inside(dest).map(|id| plane.dest_of(id)) {
         if next.is_some_and(|it| it <= inner.first()) {

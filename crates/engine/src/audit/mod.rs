@@ -2,6 +2,7 @@
 
 mod causes;
 mod classes;
+mod deliveries;
 mod excuses;
 mod extents;
 mod growth;
@@ -15,10 +16,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::area::{Area, clip};
 use crate::budget::Job;
+use crate::panics::planted;
 use crate::store::{Dest, Plane};
 use crate::walk::Walker;
 use causes::Standing;
 use classes::Auditor;
+pub use deliveries::Bounded;
 pub use excuses::Excuses;
 pub use extents::{Deliveries, Extent};
 
@@ -45,6 +48,7 @@ pub(crate) fn audit(plane: &Plane, walker: &mut Walker) -> Audit {
 }
 
 fn audit_with(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audit {
+    planted::in_tables(&plane.tables, planted::IN_AUDITS);
     let mut audit = Job::Audit.run(plane, walker, |plane, walker| causes(plane, walker, excuses));
     crate::intents::audit(plane, walker, excuses, &mut audit);
     audit

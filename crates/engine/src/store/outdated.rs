@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Action, DoubtedExits, Filter, Interface, Longest, Name, Op, Port, PortSet, Prefix, Premise,
-    Premises, Scope, SwitchId, Unmodelled,
+    Action, DoubtedExits, Filter, Interface, Longest, Match, Name, Op, Port, PortSet, Prefix,
+    Premise, Premises, Scope, SwitchId, Unmodelled,
 };
 use hopcheck_tables::{Shared, Tables};
 use imbl::OrdMap;
@@ -34,7 +34,7 @@ type Groups = BTreeMap<Name, PortSet>;
 pub(crate) struct Outdated {
     premises: OrdMap<SwitchId, Shared<Premises>>,
     no_premises: Premises,
-    /// How many unmodelled rules each place has, if any.
+    /// How many unmodelled rules each place has, if it has any or is a flushed route's.
     counts: OrdMap<Place, usize>,
     /// The switches whose premises the open step changed, but for those of single filters.
     renewed: BTreeSet<SwitchId>,
@@ -54,6 +54,8 @@ pub(crate) struct Outdated {
     rerouted: Vec<(SwitchId, Dest)>,
     /// The rules that the last step brought.
     came: Vec<(SwitchId, Arc<Unmodelled>)>,
+    /// See [`Engine::far_doubts_moved`](crate::Engine::far_doubts_moved).
+    pub far_moves: Vec<(SwitchId, Match, bool)>,
 }
 
 impl Outdated {
@@ -87,6 +89,15 @@ impl Outdated {
     fn places_of(&self, switch: SwitchId) -> impl Iterator<Item = Place> {
         let from = self.counts.range((switch, Part::Ports)..).map(|it| it.0);
         from.take_while(move |it| it.0 == switch).cloned()
+    }
+
+    /// Those inside a route, whose packets it may take if theirs are flushed.
+    fn places_falling_to(&self, switch: SwitchId, dest: Dest) -> impl Iterator<Item = Place> {
+        let last = Dest { prefix: Prefix::host(dest.prefix.family(), dest.prefix.last()), ..dest };
+        let flushing = self.exits.get(&switch).into_iter().filter(|it| it.has_flushed_any());
+        let [first, last] = [dest, last].map(|it| (switch, Part::Route(it)));
+        let inside = flushing.flat_map(move |_| self.counts.range(first.clone()..=last.clone()));
+        inside.map(|it| it.0.clone())
     }
 
     /// Whether a route of the switch can bring a rule.
@@ -218,6 +229,7 @@ impl Plane {
     /// Call it after the last write of a step, so that a premise and its routes can change together.
     pub(super) fn review_premises(&mut self) {
         self.outdated.came.clear();
+        self.outdated.far_moves.clear();
         let mut whole = std::mem::take(&mut self.outdated.renewed);
         let rerouted = std::mem::take(&mut self.outdated.rerouted);
         let mut places = std::mem::take(&mut self.outdated.refiltered);
@@ -257,6 +269,7 @@ impl Plane {
         for (switch, edited) in edits.filter(|it| outdated.checks_routes(it.0)) {
             let inside = premises(switch).keys_within(edited.vrf, edited.prefix);
             places.extend(inside.map(dest).chain([Part::Route(edited)]).map(|it| (switch, it)));
+            places.extend(outdated.places_falling_to(switch, edited));
         }
         for &switch in &whole {
             let own = premises(switch).keys().map(dest).chain([Part::Ports]);
@@ -299,8 +312,17 @@ impl Plane {
         let routes = held.chain(self.foreign_routes(switch).map(|it| (it.0, it.1.clone())));
         let breaks = |(dest, action): &(Dest, Action)| {
             !self.broken_at((switch, *dest), Some((dest.prefix, action)), &groups).is_empty()
+                || self.is_flushed(switch, *dest, &groups)
         };
         routes.filter(breaks).map(|it| it.0).collect()
+    }
+
+    fn is_flushed(&self, switch: SwitchId, dest: Dest, groups: &Groups) -> bool {
+        let exits = self.outdated.exits.get(&switch).filter(|it| it.has_flushed_any());
+        exits.filter(|_| dest.vrf.index() < self.network().vrf_slots()).is_some_and(|exits| {
+            let route = self.known_route(switch, dest);
+            route.is_some_and(|it| exits.has_flushed((dest.vrf, dest.prefix), &it, groups))
+        })
     }
 
     fn broken_at(
@@ -312,8 +334,9 @@ impl Plane {
         let key = (dest.vrf, dest.prefix);
         let mut rules = self.outdated.premises(switch).broken_at(key, route, groups);
         let own = self.outdated.exits.get(&switch).zip(route.filter(|it| it.0 == dest.prefix));
+        let routes = |prefix| self.known_route(switch, Dest { prefix, ..dest });
         rules
-            .extend(own.and_then(|(exits, (_, action))| exits.taken_by_route(key, action, groups)));
+            .extend(own.and_then(|(exits, (_, it))| exits.taken_by_route(key, it, groups, routes)));
         rules
     }
 
@@ -384,7 +407,17 @@ impl Plane {
         let old = Vec::from_iter((0..count).filter_map(|it| self.unmodelled.get(switch, &id(it))));
         let came = new.iter().filter(|it| !old.contains(it));
         self.outdated.came.extend(came.map(|it| (switch, it.clone())));
-        if !new.is_empty() {
+        if let Part::Route(Dest { prefix, .. }) = *part {
+            let came =
+                new.iter().filter(|it| !old.contains(it)).map(|it| (switch, it.matching, true));
+            let went =
+                old.iter().filter(|it| !new.contains(it)).map(|it| (switch, it.matching, false));
+            let is_far = |it: &Match| it.dst.is_none_or(|it| !prefix.covers(it.enclosing()));
+            self.outdated.far_moves.extend(went.chain(came).filter(|it| is_far(&it.1)));
+        }
+        if !new.is_empty()
+            || matches!(*part, Part::Route(it) if self.is_flushed(switch, it, groups))
+        {
             self.outdated.counts.insert(place.clone(), new.len());
         }
         for number in 0..count.max(new.len()) {

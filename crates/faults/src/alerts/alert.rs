@@ -9,6 +9,7 @@ use serde_json::json;
 use crate::pages::Loss;
 
 pub(crate) const SHOWN_ADDRESSES: usize = 8;
+pub(super) const CLUSTER: &str = "cluster";
 const SHOWN_RULES: usize = 8;
 const FAULT: &str = "HopcheckFault";
 const BLIND_SPOT: &str = "HopcheckBlindSpot";
@@ -20,6 +21,9 @@ const UNCHECKED: &str = "HopcheckUnchecked";
 pub(crate) struct Alert {
     /// They name the alert, so they hold nothing that changes while it fires.
     pub labels: BTreeMap<String, String>,
+    /// One more label, which is kept apart since it is no part of the fingerprint.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster: Option<String>,
     pub annotations: BTreeMap<String, String>,
     pub starts_ms: u64,
     /// The step that it blames.
@@ -129,8 +133,8 @@ impl Alert {
         let labels =
             [("alertname", name), ("severity", severity)].map(|(a, b)| (a.into(), b.into()));
         let annotations = [("summary".into(), summary.into())].into();
-        let (position, loss, losses) = Default::default();
-        Self { labels: labels.into(), annotations, starts_ms, position, loss, losses }
+        let (cluster, position, loss, losses) = Default::default();
+        Self { labels: labels.into(), cluster, annotations, starts_ms, position, loss, losses }
     }
 
     /// Alerts are grouped by it.
@@ -148,7 +152,7 @@ impl Alert {
     pub fn says_more_than(&self, older: &Self) -> bool {
         let differs = |key: &str| self.annotations.get(key) != older.annotations.get(key);
         let [own, others] = [self, older].map(|it| BTreeSet::from_iter(it.named()));
-        differs("blame") || differs("summary") || own != others
+        differs("blame") || differs("suspected") || differs("summary") || own != others
     }
 
     pub fn summary(&self) -> &str {
@@ -175,6 +179,16 @@ impl Alert {
     /// The id of its root cause.
     pub fn fault(&self) -> Option<&str> {
         self.labels.get("fault").map(String::as_str)
+    }
+
+    /// As they are posted. An Alertmanager knows it by all of them.
+    pub fn all_labels(&self) -> BTreeMap<String, String> {
+        let cluster = self.cluster.clone().map(|it| (CLUSTER.into(), it));
+        self.labels.clone().into_iter().chain(cluster).collect()
+    }
+
+    pub fn is_labelled_as(&self, other: &Self) -> bool {
+        (&self.labels, &self.cluster) == (&other.labels, &other.cluster)
     }
 
     /// Follows from the labels. For the first alert of a root cause, it is that cause's id.

@@ -13,6 +13,8 @@ use crate::register::Register;
 #[serde(default)]
 pub(super) struct Stored {
     generation: u64,
+    updated_ms: u64,
+    kept_ms: BTreeMap<u64, u64>,
     resync: Option<Resync>,
     alerts: BTreeMap<String, StoredEntry>,
     /// 0.6.0 kept here the losses that were waived, and those that it had yet to take over.
@@ -36,6 +38,8 @@ impl From<Stored> for Outbox {
     fn from(stored: Stored) -> Self {
         let Stored {
             generation,
+            updated_ms,
+            kept_ms,
             resync,
             alerts: entries,
             mut webhooks,
@@ -51,7 +55,7 @@ impl From<Stored> for Outbox {
                 continue;
             }
             if is_due {
-                only.owe_firing(&key);
+                only.owe_firing(&key, &entry.alert);
             }
             alerts.insert(key, entry);
         }
@@ -59,7 +63,17 @@ impl From<Stored> for Outbox {
         let untaken = alerts.values().filter(|it| it.is_lost).map(|it| it.alert.clone());
         let lost = waived.into_iter().chain(lost).chain(untaken).collect();
         webhooks.extend((!webhook.is_empty()).then_some((webhook, only)));
-        Self { generation, resync, alerts, lost, webhooks, blind, ..Self::default() }
+        Self {
+            generation,
+            updated_ms,
+            kept_ms,
+            resync,
+            alerts,
+            lost,
+            webhooks,
+            blind,
+            ..Self::default()
+        }
     }
 }
 

@@ -40,6 +40,13 @@ const BACKDATED_MS: u64 = 10_000;
 pub struct Outbox {
     /// Of the log. In a later one, it may lack alerts that have fired.
     generation: u64,
+    /// It never goes back. Releases up to 0.7.0 leave it at 0.
+    updated_ms: u64,
+    /// What that was when it left each earlier generation.
+    kept_ms: BTreeMap<u64, u64>,
+    /// For the alerts that begin from now on.
+    #[serde(skip)]
+    cluster: Option<String>,
     resync: Option<Resync>,
     alerts: Firing,
     /// Those that a lost part of the log had, until [`Outbox::take_losses`].
@@ -88,6 +95,11 @@ impl Outbox {
         self.generation
     }
 
+    /// Has new alerts labelled with it. Those that fire keep their labels until they end.
+    pub fn name_cluster(&mut self, name: &str) {
+        self.cluster = Some(name.into());
+    }
+
     /// Whether storing it would change anything.
     pub fn has_news_for(&self, older: &Self) -> bool {
         fn brief<'a>((key, entry): (&'a String, &'a Entry)) -> impl PartialEq + use<'a> {
@@ -130,11 +142,11 @@ impl Outbox {
             if self.webhooks.get(url).is_none_or(|it| it.left_ms.is_some()) {
                 let webhook = self.webhooks.entry(url.clone()).or_default();
                 webhook.left_ms = None;
-                self.alerts.keys().for_each(|key| webhook.owe_firing(key));
+                webhook.owe_all(&self.alerts);
             }
         }
         if urls.is_empty() {
-            (self.alerts, self.blind, self.resync) = Default::default();
+            (self.alerts, self.blind) = Default::default();
         }
         let mut left = Vec::from_iter(self.webhooks.values().filter_map(|it| it.left_ms));
         left.sort_unstable();
@@ -150,6 +162,7 @@ impl Outbox {
     pub fn update(&mut self, situation: &Situation) {
         let Situation { paging, register, stored, now_ms, .. } = *situation;
         self.take_back(now_ms);
+        self.updated_ms = now_ms.max(self.updated_ms + 1);
         let led_ms = *self.led_ms.get_or_insert(now_ms);
         let mut due = self.told_apart(&paging.alerts);
         due.extend(self.blind.update(situation, self.alerts.values().map(|it| &it.alert), led_ms));
@@ -198,7 +211,7 @@ impl Outbox {
         // It may be a current one under another URL, which must hear last that they still fire.
         if webhook.left_ms.is_some() {
             for webhook in current(&mut self.webhooks) {
-                self.alerts.keys().for_each(|key| webhook.owe_firing(key));
+                webhook.owe_all(&self.alerts);
             }
         }
     }
@@ -253,24 +266,24 @@ impl Outbox {
             return key;
         }
         let earlier = self.alerts.remove(&key);
+        // A receiver knows it by its labels.
+        let alert = match earlier.as_ref().map(|it| &it.alert) {
+            Some(&Alert { ref labels, ref cluster, starts_ms, .. }) => {
+                Alert { labels: labels.clone(), cluster: cluster.clone(), starts_ms, ..alert }
+            }
+            None => Alert { cluster: self.cluster.clone(), ..alert },
+        };
         if earlier.as_ref().is_none_or(|it| it.is_lost || alert.says_more_than(&it.alert)) {
-            current(&mut self.webhooks).for_each(|it| it.owe_firing(&key));
+            current(&mut self.webhooks).for_each(|it| it.owe_firing(&key, &alert));
         } else if earlier.as_ref().is_some_and(|it| it.alert.loss != alert.loss) {
             // Only an Alertmanager is told of that.
             let told = self
                 .webhooks
                 .iter_mut()
                 .filter(|(url, it)| is_alertmanager(url) && it.left_ms.is_none());
-            told.for_each(|(_, it)| it.owe_firing(&key));
+            told.for_each(|(_, it)| it.owe_firing(&key, &alert));
         }
         let held = earlier.as_ref().map_or_else(|| self.hold_for(&alert), |it| it.held.clone());
-        // A receiver knows it by its labels.
-        let alert = match earlier {
-            Some(Entry { alert: Alert { labels, starts_ms, .. }, .. }) => {
-                Alert { labels, starts_ms, ..alert }
-            }
-            None => alert,
-        };
         self.alerts.insert(key.clone(), Entry { alert, over: None, is_lost: false, held });
         key
     }

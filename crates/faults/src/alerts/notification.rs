@@ -11,6 +11,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Alert;
+use super::alert::CLUSTER;
 use crate::moments::moment_of;
 use crate::network_of;
 
@@ -86,8 +87,8 @@ impl Notification {
             "status": status(self.left_out > 0 || self.alerts.iter().any(|it| it.1.is_none())),
             "receiver": "hopcheck",
             "groupLabels": {"alertname": name},
-            "commonLabels": self.common(|it| &it.labels),
-            "commonAnnotations": self.common(|it| &it.annotations),
+            "commonLabels": self.common(Alert::all_labels),
+            "commonAnnotations": self.common(|it| it.annotations.clone()),
             "externalURL": "",
             "sentAt": time(self.now_ms),
             "alerts": alerts.collect::<Vec<_>>(),
@@ -95,11 +96,11 @@ impl Notification {
     }
 
     /// The pairs that all its alerts share.
-    fn common(&self, of: fn(&Alert) -> &BTreeMap<String, String>) -> BTreeMap<&String, &String> {
-        let is_shared = |(key, value): &(&String, &String)| {
-            self.alerts.iter().all(|(alert, _)| of(alert).get(*key) == Some(value))
-        };
-        of(&self.alerts[0].0).iter().filter(is_shared).collect()
+    fn common(&self, of: fn(&Alert) -> BTreeMap<String, String>) -> BTreeMap<String, String> {
+        let mut all = self.alerts.iter().map(|(alert, _)| of(alert));
+        let mut shared = all.next().unwrap_or_default();
+        all.for_each(|own| shared.retain(|key, value| own.get(key) == Some(value)));
+        shared
     }
 
     /// As Alertmanager itself takes them. `source` names this cluster.
@@ -128,7 +129,8 @@ pub struct Listed {
 impl Listed {
     /// `None` if it came from elsewhere.
     pub(super) fn of(self, source: &str) -> Option<Alert> {
-        let Self { labels, mut annotations, starts_at } = self;
+        let Self { mut labels, mut annotations, starts_at } = self;
+        let (cluster, position) = (labels.remove(CLUSTER), None);
         let loss = annotations.remove(OWED).and_then(|it| serde_json::from_str(&it).ok());
         let losses = annotations.remove(WITNESSES).and_then(|it| serde_json::from_str(&it).ok());
         let losses = losses.unwrap_or_default();
@@ -136,7 +138,7 @@ impl Listed {
         let starts = starts.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         let starts_ms = starts.unwrap_or_default().as_millis() as u64;
         let is_own = annotations.get(SOURCE).is_some_and(|it| it == source);
-        is_own.then_some(Alert { labels, annotations, starts_ms, position: None, loss, losses })
+        is_own.then_some(Alert { labels, cluster, annotations, starts_ms, position, loss, losses })
     }
 }
 
@@ -156,9 +158,9 @@ fn blamed_step(alert: &Alert, ledger: &Ledger) -> Option<(Position, Option<Name>
     is_blamed.then_some((position, record.sender))
 }
 
-fn words(Alert { labels, annotations, starts_ms, .. }: &Alert, ends: String) -> Value {
+fn words(alert @ Alert { annotations, starts_ms, .. }: &Alert, ends: String) -> Value {
     let link = annotations.get(CONSOLE).map_or("", String::as_str);
-    json!({"labels": labels, "annotations": annotations, "startsAt": time(*starts_ms), "endsAt": ends, "generatorURL": link})
+    json!({"labels": alert.all_labels(), "annotations": annotations, "startsAt": time(*starts_ms), "endsAt": ends, "generatorURL": link})
 }
 
 fn time(unix_ms: u64) -> String {

@@ -40,6 +40,12 @@ pub(super) struct Resync {
 /// An alert that only the backup speaks for isn't posted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Hold {
+    /// It was opened after the restore, so it waits only for the switches of its root cause.
+    #[serde(default)]
+    is_new: bool,
+    /// If a new one needn't wait at all, it needs no sweep either.
+    #[serde(default)]
+    has_waited: bool,
     /// By here its switches had resynced.
     #[serde(skip)]
     resynced: Option<Position>,
@@ -60,15 +66,23 @@ impl Outbox {
     /// After a restore or a recovery, what the webhooks were last told is unknown. Each is told all
     /// that fires, and an Alertmanager is asked what else it has. The log was `kept_through` here.
     pub fn handle_generation(&mut self, generation: u64, kept_through: Position) {
-        if std::mem::replace(&mut self.generation, generation) == generation {
+        let left = std::mem::replace(&mut self.generation, generation);
+        if left == generation {
             return;
         }
+        self.kept_ms.insert(left, self.updated_ms);
         self.resync = Some(Resync { done: None, kept_through: Some(kept_through) });
         self.alerts.values_mut().for_each(|it| it.held = Some(Hold::default()));
         for (url, webhook) in self.webhooks.iter_mut().filter(|(_, it)| it.left_ms.is_none()) {
             webhook.must_be_listed = is_alertmanager(url);
-            self.alerts.keys().for_each(|key| webhook.owe_firing(key));
+            webhook.forget_sent_ends();
+            webhook.owe_all(&self.alerts);
         }
+    }
+
+    /// Whether a log node's copy is from this one's own past, and so no part of what was lost.
+    pub fn descends_from(&self, copy: &Self) -> bool {
+        self.kept_ms.get(&copy.generation).is_some_and(|&it| (1..it).contains(&copy.updated_ms))
     }
 
     /// Takes in what an outbox of an earlier generation had firing or had yet to end.
@@ -116,9 +130,11 @@ impl Outbox {
         !self.lost.is_empty()
     }
 
-    /// For an alert that begins: its fault may have been too young to page when the backup was made.
+    /// For an alert that begins: its fault may have been too young to page when the backup was made,
+    /// or come of mixing the backup's tables with present ones.
     pub(super) fn hold_for(&self, alert: &Alert) -> Option<Hold> {
-        (alert.position? <= self.resync.as_ref()?.kept_through?.0).then(Hold::default)
+        let is_new = alert.position? > self.resync.as_ref()?.kept_through?.0;
+        Some(Hold { is_new, ..Hold::default() })
     }
 
     fn release_held(&mut self, situation: &Situation, led_ms: u64) {
@@ -126,11 +142,17 @@ impl Outbox {
         let stale = blind_spots.iter().filter(|it| it.cause == BlindCause::Restored);
         let stale = BTreeSet::from_iter(stale.map(|it| it.switch.as_str()));
         for Entry { alert, over, held, .. } in self.alerts.values_mut() {
-            let Some(Hold { resynced }) = held else { continue };
-            let on_paths =
-                alert.fault().and_then(|id| paging.switches.get(id)).into_iter().flatten();
+            let Some(Hold { is_new, has_waited, resynced }) = held else { continue };
+            let by_id = if *is_new { &paging.culprits } else { &paging.switches };
+            let on_paths = alert.fault().and_then(|id| by_id.get(id)).into_iter().flatten();
             let mut switches = on_paths.map(|it| it.as_str()).chain(alert.unmodelled_switch());
-            let waits = paging.swept.is_none() || switches.any(|it| stale.contains(it));
+            let is_stale = switches.any(|it| stale.contains(it));
+            if *is_new && !is_stale && !*has_waited {
+                *held = None;
+                continue;
+            }
+            *has_waited = true;
+            let waits = paging.swept.is_none() || is_stale;
             *resynced = (!waits).then(|| resynced.unwrap_or(placed));
             let is_confirmed = match alert.blind_switch() {
                 // The restore has made every switch blind anew.
@@ -165,6 +187,7 @@ impl Outbox {
         for (url, webhook) in self.webhooks.iter_mut().filter(|(_, it)| it.left_ms.is_none()) {
             let groups =
                 Alert::of_lost_groups(now_ms).into_iter().filter(|_| !is_alertmanager(url));
+            let groups = groups.map(|it| Alert { cluster: self.cluster.clone(), ..it });
             lost.iter()
                 .cloned()
                 .chain(groups)
@@ -193,13 +216,25 @@ impl Outbox {
     fn take_lost(&mut self, url: &str, alerts: Vec<Alert>, now_ms: u64) {
         self.lost.extend(alerts.iter().cloned());
         if self.resync.is_some() && self.webhooks.get(url).is_some_and(|it| it.left_ms.is_none()) {
-            for alert in alerts {
-                let entry = Entry { alert, over: None, is_lost: true, held: None };
-                // It had outlasted the backup.
-                self.alerts.entry(entry.alert.fingerprint()).or_insert(entry).held = None;
-            }
+            alerts.into_iter().for_each(|it| self.go_on_with(it, now_ms));
         } else {
             self.end_lost(url, alerts.into_iter(), now_ms);
+        }
+    }
+
+    /// Of two alerts with one fingerprint and other labels, the later goes on and the other ends.
+    fn go_on_with(&mut self, alert: Alert, now_ms: u64) {
+        let key = alert.fingerprint();
+        let lost = Entry { alert, over: None, is_lost: true, held: None };
+        let own = self.alerts.entry(key.clone()).or_insert_with(|| lost.clone());
+        // It had outlasted the backup.
+        let was_held = own.held.take().is_some();
+        if !own.alert.is_labelled_as(&lost.alert) {
+            let other = if was_held { std::mem::replace(own, lost) } else { lost };
+            for webhook in current(&mut self.webhooks) {
+                webhook.owe_end(other.alert.clone().closed(LOST), now_ms);
+                webhook.owe_firing(&key, &own.alert);
+            }
         }
     }
 
@@ -207,8 +242,13 @@ impl Outbox {
     fn end_lost(&mut self, url: &str, alerts: impl Iterator<Item = Alert>, now_ms: u64) {
         let webhook = self.webhooks.entry(url.into()).or_insert_with(|| Webhook::former(now_ms));
         for alert in alerts {
-            if webhook.left_ms.is_some() || !self.alerts.contains_key(&alert.fingerprint()) {
-                webhook.owe_end(alert.closed(LOST), now_ms.saturating_sub(BACKDATED_MS));
+            // Any other receiver may go by the fingerprint.
+            let is_replaced = webhook.left_ms.is_none()
+                && !is_alertmanager(url)
+                && self.alerts.contains_key(&alert.fingerprint());
+            if !is_replaced {
+                let ended_ms = now_ms.saturating_sub(BACKDATED_MS);
+                webhook.owe_past_end(alert.closed(LOST), ended_ms, &self.alerts);
             }
         }
     }

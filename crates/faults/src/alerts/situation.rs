@@ -62,12 +62,15 @@ impl Situation<'_> {
 
     /// Why a fault may be missing from the alerts, if one may.
     pub(super) fn why_unchecked(&self) -> Option<String> {
-        let Paging { too_complex, gap_ms, .. } = self.paging;
+        let Paging { too_complex, gap_ms, unsure_ms, .. } = self.paging;
         if self.unswept_ms.is_some_and(|it| it + OVERDUE_MS <= self.now_ms) {
             return Some("the verifiers haven't finished an audit for five minutes".into());
         }
         if gap_ms.is_some_and(|it| self.now_ms < it + GAP_MS) {
             return Some("the history reached max_mib before its changes were audited".into());
+        }
+        if unsure_ms.is_some_and(|it| self.now_ms < it + GAP_MS) {
+            return Some("changes lost too much to work out what had been delivered, so a page may be missing or needless".into());
         }
         let shown = too_complex[..too_complex.len().min(SHOWN_DESTINATIONS)].join(", ");
         let more = too_complex.len().checked_sub(SHOWN_DESTINATIONS).filter(|&it| it > 0);

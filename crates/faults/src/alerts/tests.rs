@@ -222,6 +222,7 @@ fn unsynced(switch: &str) -> BlindSpot {
         why: String::new(),
         cause: BlindCause::Restored,
         since_us: 0,
+        known_us: None,
     }
 }
 
@@ -305,4 +306,169 @@ fn no_outage_takes_the_labels_of_another_that_still_fires() {
         assert!(first.contains(&older));
         assert_eq!(first, later);
     }
+}
+
+#[test]
+fn a_source_that_only_lags_is_no_blind_spot_until_it_stops_or_falls_far_behind() {
+    for (lag_ms, stop_ms, pages) in
+        [(1500, u64::MAX, false), (1500, 110_000, true), (90_000, u64::MAX, true)]
+    {
+        let mut outbox = Outbox::default();
+        outbox.handle_settings(&["w".into()], 0);
+        for now_ms in (100_000..130_000).step_by(500) {
+            let known_us = Some((stop_ms.min(now_ms / 1000 * 1000) - lag_ms) * 1000);
+            let spot = BlindSpot { cause: BlindCause::Stale, known_us, ..unsynced("s0") };
+            update(&mut outbox, &Paging::default(), None, &[spot], now_ms);
+        }
+        assert_eq!(!paged(&mut outbox).is_empty(), pages, "{lag_ms} {stop_ms}");
+    }
+}
+
+const MANAGER: &str = "a/api/v2/alerts";
+
+/// The labels of the alerts that an Alertmanager has firing.
+#[derive(Default)]
+struct Manager(BTreeSet<String>);
+
+impl Manager {
+    fn outbox() -> Outbox {
+        let mut outbox = Outbox::default();
+        outbox.handle_settings(&[MANAGER.into()], 0);
+        outbox
+    }
+
+    /// Returns how many fire after the posts that are due.
+    fn hear(&mut self, outbox: &mut Outbox) -> usize {
+        while let Some(due) = outbox.poll_notification(MANAGER, 0) {
+            for (index, (_, ended_ms)) in due.alerts.iter().enumerate() {
+                let labels = due.for_alertmanager("c")[index]["labels"].to_string();
+                self.0.remove(&labels);
+                self.0.extend(ended_ms.is_none().then_some(labels));
+            }
+            outbox.handle_sent(MANAGER);
+        }
+        self.0.len()
+    }
+}
+
+/// From now on just these fire.
+fn page(outbox: &mut Outbox, severities: &[&str]) {
+    let mut paging = Paging::default();
+    paging.alerts.extend(severities.iter().map(|it| outage(it, "a")));
+    [0, NAMING_MS].into_iter().for_each(|now_ms| update(outbox, &paging, None, &[], now_ms));
+}
+
+#[test]
+fn two_clusters_share_no_alert_and_one_from_before_the_upgrade_gets_its_end() {
+    let (mut manager, [mut east, mut west]) =
+        (Manager::default(), [(); 2].map(|()| Manager::outbox()));
+    page(&mut east, &["critical"]);
+    assert_eq!(manager.hear(&mut east), 1);
+    for _ in 0..2 {
+        east.name_cluster("east");
+        west.name_cluster("west");
+        page(&mut east, &["critical"]);
+        page(&mut west, &["critical"]);
+        assert_eq!([manager.hear(&mut east), manager.hear(&mut west)], [1, 2]);
+        for (outbox, left) in [(&mut west, 1), (&mut east, 0)] {
+            fail_over(outbox);
+            page(outbox, &[]);
+            assert_eq!(manager.hear(outbox), left);
+        }
+    }
+}
+
+#[test]
+fn an_end_is_still_owed_when_its_root_cause_fires_with_another_severity() {
+    for later in [&["warning"][..], &["warning", "critical"], &["warning", "critical", "warning"]] {
+        let (mut manager, outbox) = (Manager::default(), &mut Manager::outbox());
+        page(outbox, &["critical"]);
+        manager.hear(outbox);
+        for severity in later {
+            page(outbox, &[]);
+            page(outbox, &[severity]);
+        }
+        fail_over(outbox);
+        for _ in 0..2 {
+            assert_eq!(manager.hear(outbox), 1, "{later:?}");
+            assert!(manager.0.iter().all(|it| it.contains(later[later.len() - 1])));
+            outbox.repeat(NAMING_MS);
+        }
+        page(outbox, &[]);
+        assert_eq!(manager.hear(outbox), 0);
+    }
+}
+
+#[test]
+fn the_next_leader_ends_what_a_late_post_has_revived_but_a_backup_does_not() {
+    for is_restored in [false, true] {
+        let (mut manager, outbox) = (Manager::default(), &mut Manager::outbox());
+        page(outbox, &["critical"]);
+        let mut deposed = outbox.clone();
+        page(outbox, &[]);
+        assert_eq!([manager.hear(outbox), manager.hear(&mut deposed)], [0, 1]);
+        fail_over(outbox);
+        outbox.handle_generation(is_restored.into(), Position(0));
+        outbox.repeat(60_000);
+        assert_eq!(manager.hear(outbox), usize::from(is_restored));
+    }
+}
+
+#[test]
+fn a_new_fault_at_a_switch_that_has_the_backups_tables_waits_for_its_resync() {
+    for is_real in [true, false] {
+        let (mut outbox, mut paging) = restored();
+        paging.alerts = vec![fault("new", 1)];
+        paging.culprits = paging.switches.clone();
+        update(&mut outbox, &paging, None, &[unsynced("s0")], 50_000);
+        assert_eq!(paged(&mut outbox), [""; 0]);
+        fail_over(&mut outbox);
+        paging.alerts.retain(|_| is_real);
+        update(&mut outbox, &paging, None, &[unsynced("s1")], 51_000);
+        assert_eq!(paged(&mut outbox), ["new"][..is_real.into()]);
+    }
+}
+
+#[test]
+fn a_fault_of_the_backup_is_held_although_alerts_were_off_then() {
+    let (mut outbox, paging) = (Outbox::default(), before_a_backup().1);
+    outbox.handle_generation(1, Position(0));
+    outbox.handle_settings(&[], 0);
+    outbox.handle_settings(&["w".into()], 0);
+    update(&mut outbox, &paging, None, &[unsynced("s0")], 0);
+    assert_eq!(post(&mut outbox), None);
+    update(&mut outbox, &paging, None, &[], 1);
+    assert_eq!(paged(&mut outbox), ["old"]);
+}
+
+#[test]
+fn only_a_copy_from_before_the_backup_is_known_already() {
+    let (mut outbox, paging) = before_a_backup();
+    // The clock goes back meanwhile.
+    let [older, mut backup, later] = [5000, 6000, 1000].map(|now_ms| {
+        update(&mut outbox, &paging, None, &[], now_ms);
+        fail_over(&mut outbox);
+        outbox.clone()
+    });
+    backup.handle_generation(1, Position(0));
+    fail_over(&mut backup);
+    let copies = [older, later, Outbox::default()];
+    assert_eq!(copies.map(|it| backup.descends_from(&it)), [true, false, false]);
+}
+
+#[test]
+fn a_lost_alert_gets_its_end_although_the_backup_has_its_root_cause_with_other_labels() {
+    let (mut manager, outbox) = (Manager::default(), &mut Manager::outbox());
+    page(outbox, &["warning"]);
+    let backup = &mut outbox.clone();
+    page(outbox, &[]);
+    page(outbox, &["critical"]);
+    assert_eq!(manager.hear(outbox), 1);
+    backup.handle_generation(1, Position(8));
+    backup.handle_lost(outbox.clone(), 0);
+    page(backup, &["critical"]);
+    assert_eq!(manager.hear(backup), 1);
+    assert!(manager.0.iter().all(|it| it.contains("critical")));
+    page(backup, &[]);
+    assert_eq!(manager.hear(backup), 0);
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::{Alert, Firing, Notification};
 
@@ -14,6 +14,8 @@ const GROUPS_EVERY_MS: u64 = 300_000;
 const GROUPS_REPEATED_MS: u64 = 86_400_000;
 /// Of those that are repeated, and of those that a dead webhook is owed.
 const MOST_ENDS: usize = 10_000;
+/// Of those that the next leader repeats.
+const MOST_STORED_ENDS: usize = 1000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -24,9 +26,9 @@ pub(super) struct Webhook {
     pub must_be_listed: bool,
     /// It has taken a post.
     pub is_proved: bool,
-    /// By fingerprint.
+    /// By fingerprint, but see [`spare_key`].
     news: BTreeMap<String, News>,
-    #[serde(skip)]
+    #[serde(serialize_with = "latest")]
     sent_ends: VecDeque<(Alert, u64)>,
     /// The last alert of each name to have ended, and when. Its end carries a post of that whole group.
     last_ends: BTreeMap<String, (Alert, u64)>,
@@ -45,6 +47,11 @@ struct News {
 }
 
 impl News {
+    fn of_end(alert: Alert, ended_ms: u64) -> Self {
+        let ended_ms = ended_ms.max(alert.starts_ms);
+        Self { end: Some((alert, ended_ms)), is_posted: false }
+    }
+
     fn is_held(&self, key: &str, firing: &Firing) -> bool {
         self.end.is_none() && firing[key].held.is_some()
     }
@@ -55,8 +62,35 @@ impl Webhook {
         Self { left_ms: Some(left_ms), ..Self::default() }
     }
 
-    pub fn owe_firing(&mut self, key: &str) {
-        self.news.insert(key.into(), News::default());
+    pub fn owe_firing(&mut self, key: &str, alert: &Alert) {
+        self.owe(key.into(), alert, News::default());
+    }
+
+    pub fn owe_all(&mut self, firing: &Firing) {
+        firing.iter().for_each(|(key, it)| self.owe_firing(key, &it.alert));
+    }
+
+    /// News replaces only an end with the very same labels.
+    fn owe(&mut self, key: String, alert: &Alert, news: News) {
+        self.news.remove(&spare_key(alert));
+        let end = self.news.insert(key, news).and_then(|it| it.end);
+        if let Some((other, ended_ms)) = end.filter(|it| !it.0.is_labelled_as(alert)) {
+            self.news.insert(spare_key(&other), News::of_end(other, ended_ms));
+        }
+    }
+
+    /// For an alert that ended some time ago. It, or another with its fingerprint, may fire now.
+    pub fn owe_past_end(&mut self, alert: Alert, ended_ms: u64, firing: &Firing) {
+        match firing.get(&alert.fingerprint()).filter(|_| self.left_ms.is_none()) {
+            None => self.owe_end(alert, ended_ms),
+            Some(it) if it.alert.is_labelled_as(&alert) => {}
+            Some(_) => _ = self.news.insert(spare_key(&alert), News::of_end(alert, ended_ms)),
+        }
+    }
+
+    /// What had ended when a backup was made may have fired again since.
+    pub fn forget_sent_ends(&mut self) {
+        self.sent_ends.clear();
     }
 
     pub fn owe_end(&mut self, alert: Alert, ended_ms: u64) {
@@ -65,8 +99,7 @@ impl Webhook {
         if last.is_none_or(|(_, last_ms)| *last_ms <= ended_ms) {
             self.last_ends.insert(alert.name().into(), (alert.clone(), ended_ms));
         }
-        self.news
-            .insert(alert.fingerprint(), News { end: Some((alert, ended_ms)), is_posted: false });
+        self.owe(alert.fingerprint(), &alert, News::of_end(alert.clone(), ended_ms));
     }
 
     pub fn owed(&self, firing: &Firing) -> usize {
@@ -96,12 +129,16 @@ impl Webhook {
             return;
         }
         self.repeated_ms = Some(now_ms);
-        firing.keys().for_each(|key| self.owe_firing(key));
+        self.owe_all(firing);
         let mut ends = Vec::from(std::mem::take(&mut self.sent_ends));
         ends.extend(self.last_ends.values().filter(|_| !is_alertmanager).cloned());
         for (alert, ended_ms) in ends.into_iter().rev() {
-            if !self.news.contains_key(&alert.fingerprint()) {
-                self.owe_end(alert, ended_ms);
+            // Any other receiver may go by the fingerprint.
+            let is_replaced = self.news.get(&alert.fingerprint()).is_some_and(|it| {
+                !is_alertmanager || it.end.as_ref().is_some_and(|end| end.0.is_labelled_as(&alert))
+            });
+            if !is_replaced && !self.news.contains_key(&spare_key(&alert)) {
+                self.owe_past_end(alert, ended_ms, firing);
             }
         }
     }
@@ -143,7 +180,17 @@ impl Webhook {
     pub fn handle_sent(&mut self) {
         self.is_proved = true;
         let sent = self.news.extract_if(.., |_, it| it.is_posted);
-        self.sent_ends.extend(sent.filter_map(|(_, it)| it.end));
+        let ends = sent.filter_map(|(_, it)| it.end);
+        self.sent_ends.extend(ends.map(|(alert, at)| (Alert { loss: None, ..alert }, at)));
         self.sent_ends.drain(..self.sent_ends.len().saturating_sub(MOST_ENDS));
     }
+}
+
+/// For an end whose fingerprint an alert with other labels has taken. It is posted before that one.
+fn spare_key(alert: &Alert) -> String {
+    format!("!{}", serde_json::json!(alert.all_labels()))
+}
+
+fn latest<S: Serializer>(ends: &VecDeque<(Alert, u64)>, to: S) -> Result<S::Ok, S::Error> {
+    to.collect_seq(ends.range(ends.len().saturating_sub(MOST_STORED_ENDS)..))
 }

@@ -7,17 +7,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_cluster::UninstalledChange;
-use hopcheck_model::{Fault, KeyRange, Name, Network, Position, Prefix, Scope};
+use hopcheck_ledger::{Error, Ledger};
+use hopcheck_model::{Fault, Header, Key, KeyRange, Name, Network, Position, Prefix, Scope};
 
 use super::listing::Listing;
 use super::outage::Outage;
 use super::sample::{Culprit, Origin, Sample, part_of};
 use super::{MOST_WATCHES, Pages};
-use crate::probes::prefix_of;
+use crate::probes::{listed_headers, prefix_of};
 use crate::register::{id_of, may_stand_in};
-use crate::replay::Probe;
-use crate::sweep::{Lookback, intersection, union};
+use crate::replay::{Probe, is_mended_by};
+use crate::sweep::{Lookback, Unseen, intersection, union};
 
+/// Of an alert's destinations, so many runs are tried without a change.
+const MOST_EDGES: usize = 256;
 /// An alert names so many destinations beside its own.
 const MOST_JOINED: usize = 64;
 /// A sweep looks back so many times. Past that, an alert that may have to go on does.
@@ -109,15 +112,75 @@ impl Outage {
         all.map(|dst| KeyRange::of(header.vrf, dst)).collect()
     }
 
-    /// Whether what has mended it may be in the record alone. Later changes can't be, so it isn't kept for ever.
-    fn awaits_an_install(&self, changes: &[UninstalledChange], network: &Network) -> bool {
-        let Some(mended_at) = self.mended_at else { return false };
+    /// Whether it stands on the cut `at` less these changes. In doubt it does.
+    fn awaits_an_install(
+        &self,
+        changes: &[UninstalledChange],
+        (ledger, at): (&Ledger, Position),
+        network: &Network,
+    ) -> bool {
         let own = union([&self.sample.part, &self.watch(network)]);
-        changes.iter().any(|it| {
-            it.is_watched
-                && (self.sample.opened.position.next()..=mended_at).contains(&it.position)
-                && it.footprint.touches(&own)
-        })
+        let near = changes.iter().filter(|it| {
+            it.is_watched && it.position > self.sample.opened.position && it.footprint.touches(&own)
+        });
+        self.is_mended_by(&near.map(|it| it.position).collect(), (ledger, at), network)
+    }
+
+    /// Whether it is mended only by a guess that a switch's source made as it lost sight of that.
+    fn is_out_of_sight(
+        &mut self,
+        unseen: &[Unseen],
+        (ledger, at): (&Ledger, Position),
+        earlier: Position,
+        network: &Network,
+    ) -> bool {
+        self.unseen.retain(|switch, since| {
+            unseen.iter().any(|it| it.switch == *switch && it.since >= *since)
+        });
+        let new = unseen.iter().filter(|it| it.since > earlier.max(self.sample.opened.position));
+        if self.is_mended_by(&new.clone().map(|it| it.since).collect(), (ledger, at), network) {
+            self.unseen.extend(new.map(|it| (it.switch.clone(), it.since)));
+        }
+        !self.unseen.is_empty()
+    }
+
+    /// One for each run of its destinations that routes tell apart, since each may have been mended by itself.
+    fn headers_at_edges(
+        &self,
+        ledger: &Ledger,
+        at: Position,
+        network: &Network,
+    ) -> Result<Vec<Header>, Error> {
+        let Some(own) = self.sample.header().resolve(network) else { return Ok(Vec::new()) };
+        let (scope, mut edges) = (self.watch(network), BTreeSet::new());
+        for rules in ledger.tables(&scope, at)? {
+            rules?.for_each(|_, op| {
+                if let Some((_, dst)) = op.route().filter(|it| it.1.family() == own.family) {
+                    edges.extend([dst.bits(), (dst.bits() | !dst.mask()).wrapping_add(1)]);
+                }
+            });
+        }
+        let headers = edges.into_iter().map(|dst| Header { dst, ..own });
+        Ok(headers.filter(|it| scope.holds(Key::of(it))).take(MOST_EDGES).collect())
+    }
+
+    fn is_mended_by(
+        &self,
+        steps: &BTreeSet<Position>,
+        (ledger, at): (&Ledger, Position),
+        network: &Network,
+    ) -> bool {
+        let witness = self.tracked().fault.witness;
+        if steps.is_empty() {
+            return false;
+        }
+        let Ok(edges) = self.headers_at_edges(ledger, at, network) else { return true };
+        let named = listed_headers(&witness, network)
+            .chain(edges)
+            .map(|it| Probe { header: it.named(network), ..Probe::of(&witness) });
+        let probes =
+            Vec::from_iter(named.chain([Probe::of_finding(&witness), self.finding.clone()]));
+        is_mended_by(ledger, &probes, steps, at).unwrap_or(true)
     }
 
     /// Those of its debts and root causes that still stand.
@@ -241,7 +304,7 @@ impl Pages {
         &mut self,
         listing: &Listing,
         (broken, earlier): (&[Lookback], Position),
-        network: &Network,
+        (ledger, network): (&Ledger, &Network),
     ) -> Vec<Outage> {
         for Outage { sample, fired, .. } in &mut self.outages {
             let owed = sample.header().resolve(network).and_then(|it| self.debts.owed_since(&it));
@@ -253,12 +316,21 @@ impl Pages {
         let mut goes_on = Vec::new();
         for ((outage, shares), lookbacks) in self.outages.iter_mut().zip(&shares).zip(lookbacks) {
             let is_unswept = outage.sample.seen > self.debts.swept();
-            outage.mended_at = (shares.is_empty() && !is_unswept)
-                .then(|| outage.mended_at.unwrap_or(self.debts.swept()));
-            let awaits_an_install = outage.awaits_an_install(&self.uninstalled, network);
+            let at = self.debts.swept();
+            let awaits_an_install = shares.is_empty()
+                && !is_unswept
+                && outage.awaits_an_install(&self.uninstalled, (ledger, at), network);
+            outage.mended_at = awaits_an_install.then_some(at);
             // A confirmation takes no position, so nothing else would call for the next sweep.
             self.is_stale |= awaits_an_install;
-            let is_unswept = is_unswept || awaits_an_install;
+            let seems_mended =
+                shares.is_empty() && !outage.sample.is_waived(listing.waivers, network);
+            if !(seems_mended
+                && outage.is_out_of_sight(&self.debts.unseen, (ledger, at), earlier, network))
+            {
+                outage.unseen.clear();
+            }
+            let is_unswept = is_unswept || awaits_an_install || !outage.unseen.is_empty();
             let Sample { fault, steps, probe, .. } = &mut outage.sample;
             let may_stand = self.too_complex.iter().any(|it| may_stand_in(fault, it));
             let stands = is_unswept || may_stand || !shares.is_empty();

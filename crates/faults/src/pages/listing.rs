@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Fault, Kind, Name, Network, Position, Scope};
+use hopcheck_ledger::Ledger;
+use hopcheck_model::{Fault, Kind, Name, Network, Position, Scope, Waiver};
 
 use super::following::Destination;
 use super::outage::Outage;
@@ -27,6 +28,7 @@ pub(super) struct Listing<'a> {
     /// By the step that owes them, and kind.
     owed: BTreeMap<(Culprit, Kind), Vec<Sample>>,
     pub gained: Vec<Sample>,
+    pub waivers: &'a [Waiver],
     watches: &'a [Scope],
     watched: Vec<Vec<Fault>>,
     /// By id, the destinations that the watches name.
@@ -54,7 +56,8 @@ impl<'a> Listing<'a> {
                 }
                 sweep::Origin::Owed(since) => {
                     let steps = [Culprit::of(&since)].into();
-                    let own = Sample { steps, ..sample(Origin::Part, since, at) };
+                    let mut own = Sample { steps, ..sample(Origin::Part, since, at) };
+                    own.is_mild = own.probe.kind == Kind::Inconsistent;
                     let key = (Culprit::of(&own.opened), own.probe.kind);
                     owed.entry(key).or_insert_with(Vec::new).push(own);
                 }
@@ -67,7 +70,15 @@ impl<'a> Listing<'a> {
         for fault in watched.iter().flatten() {
             watched_names.entry(id_of(fault)).or_default().extend(Destination::all_of(fault));
         }
-        Self { causes, owed, gained, watches: &asked.watches, watched, watched_names }
+        Self {
+            causes,
+            owed,
+            gained,
+            waivers: &asked.in_force,
+            watches: &asked.watches,
+            watched,
+            watched_names,
+        }
     }
 
     /// The root causes, and the debts.
@@ -154,14 +165,14 @@ impl Pages {
     /// Ends the outages that it doesn't list, and samples what it lists beyond the others.
     pub(super) fn take_listing(
         &mut self,
-        answer: (Vec<Found>, Vec<Vec<Fault>>),
+        (found, watched, grown): (Vec<Found>, Vec<Vec<Fault>>, Vec<Fault>),
         asked: &Asked,
         (broken, earlier): (&[Lookback], Position),
-        network: &Network,
+        (ledger, network): (&Ledger, &Network),
     ) {
         let at = self.debts.swept();
-        let mut listing = Listing::new(answer, asked, (earlier, at), network);
-        let ended = self.follow_outages(&listing, (broken, earlier), network);
+        let mut listing = Listing::new((found, watched), asked, (earlier, at), network);
+        let ended = self.follow_outages(&listing, (broken, earlier), (ledger, network));
         let mut gone = Vec::from_iter(ended.into_iter().map(Outage::into_sample));
         gone.extend(self.samples.extract_if(.., |it| {
             it.is_listed
@@ -183,14 +194,19 @@ impl Pages {
             it.steps.iter().all(|step| listing.owed_by(step, it.probe.kind).is_empty())
         };
         let over = Vec::from_iter(gone.iter().filter(is_over));
-        self.sample_listing(listing, &over, network);
+        self.sample_listing(listing, (&over, &grown), network);
         // It can then page as soon as its waiver ends.
         let waived = gone.into_iter().filter(|it| it.is_waived(&asked.in_force, network));
         self.samples.extend(waived.map(|it| Sample { is_listed: false, has_stood: true, ..it }));
     }
 
     /// `gone` are the outages and samples that it has ended.
-    fn sample_listing(&mut self, listing: Listing, gone: &[&Sample], network: &Network) {
+    fn sample_listing(
+        &mut self,
+        listing: Listing,
+        (gone, grown): (&[&Sample], &[Fault]),
+        network: &Network,
+    ) {
         let mut telling = BTreeMap::<&Name, Vec<&Outage>>::new();
         let mut told = BTreeSet::new();
         for outage in &self.outages {
@@ -208,9 +224,16 @@ impl Pages {
             self.destinations.insert(id.clone(), sample.fault.witness.addresses.clone());
             let told = telling.get(&id).map_or(&[][..], Vec::as_slice);
             if told.iter().any(|it| it.is_as_grave_as(&sample)) {
-                let mut new = sample.growth(earlier.get(&id).map_or(&[], Vec::as_slice), network);
-                new.retain(|own| told.iter().all(|it| !it.sample.includes(own, network)));
-                self.samples.extend(new.into_iter().take(SAMPLES_PER_CAUSE));
+                let mut known = earlier.get(&id).cloned().unwrap_or_default();
+                let parts = grown.iter().filter(|it| it.cause == sample.fault.cause);
+                for fault in [&sample.fault].into_iter().chain(parts) {
+                    let mut new =
+                        Sample { fault: fault.clone(), ..sample.clone() }.growth(&known, network);
+                    new.retain(|own| told.iter().all(|it| !it.sample.includes(own, network)));
+                    new.truncate(SAMPLES_PER_CAUSE);
+                    known.extend(new.iter().flat_map(|it| it.fault.witness.addresses.clone()));
+                    self.samples.append(&mut new);
+                }
                 continue;
             }
             sample.seen = Position(sample.seen.0.saturating_sub(BLAME_STEPS));

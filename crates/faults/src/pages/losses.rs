@@ -10,6 +10,7 @@ use hopcheck_model::{Header, KeyRange, Moment, Name, Network, Position, Prefix};
 use serde::{Deserialize, Serialize};
 
 use super::Pages;
+use super::lineage::Reach;
 use super::sample::Sample;
 use crate::sweep::{Debts, debts_ahead};
 use crate::{network_of, step_at};
@@ -36,7 +37,28 @@ pub struct Loss {
 pub(super) struct Inherited {
     source: Source,
     pub is_adopted: bool,
+    #[serde(default)]
+    reach: Option<Reach>,
+    /// Its log lacks the kept steps after this one. So it can't say what became of their debts, or
+    /// which faults are expected now.
+    #[serde(default)]
+    fork: Option<Position>,
 }
+
+/// What the lost log had accepted. A sweep keeps only what its tables show, and the restored tables
+/// may show such a fault only with a resync.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct LostExpects {
+    accepted: Option<Box<Debts>>,
+    /// The root causes that a first resync has brought, for the next sweep to accept.
+    #[serde(skip)]
+    shown: BTreeSet<String>,
+}
+
+/// By the name of a VRF that is newer than the backup.
+pub(super) type Unplaced = BTreeMap<Name, BTreeSet<Lost>>;
+/// When a prefix was lost, and by which switch.
+type Lost = (u64, Option<Name>, Prefix);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Source {
@@ -81,32 +103,121 @@ impl Loss {
     }
 }
 
-impl Inherited {
-    /// An alert adds only what no record has.
-    pub fn add_all<'a>(
-        all: impl Iterator<Item = &'a Self>,
-        debts: &mut Debts,
-        network: &Network,
-        is_resynced: bool,
-    ) {
-        let mut sources = Vec::from_iter(all);
-        sources.sort_by_key(|it| matches!(it.source, Source::Alert { .. }));
-        for Self { source, is_adopted } in sources {
-            match source {
-                Source::Record(lost) if *is_adopted && !is_resynced => {
-                    debts.adopt_owed(lost, network)
-                }
-                Source::Record(lost) => debts.adopt(Debts::clone(lost), network, is_resynced),
-                Source::Alert { loss, starts_ms } => {
-                    let since = crate::moments::before(Position(0), *starts_ms);
-                    loss.add_to(debts, &Moment { switch: loss.switch.clone(), ..since }, network);
-                }
+impl Source {
+    /// What is due of it in the VRFs that a network lacks.
+    fn beyond(&self, network: &Network) -> Vec<(&Name, Lost)> {
+        let lacks = |vrf: &Name| network.past_vrf_id(vrf).is_none();
+        match self {
+            Self::Record(debts) => {
+                let own = debts.due().filter(|it| lacks(it.0));
+                own.map(|(vrf, dst, since)| (vrf, (since.unix_ms, since.switch.clone(), dst)))
+                    .collect()
+            }
+            Self::Alert { loss, starts_ms } => {
+                let own = loss.prefixes.iter().filter(|it| lacks(it.0));
+                let own = own.flat_map(|(vrf, all)| all.iter().map(move |&dst| (vrf, dst)));
+                own.map(|(vrf, dst)| (vrf, (*starts_ms, loss.switch.clone(), dst))).collect()
             }
         }
     }
 }
 
 impl Pages {
+    /// Adds to a sweep's debts what the lost logs had. An alert adds only what no record has.
+    pub(super) fn add_inherited(
+        &mut self,
+        debts: &mut Debts,
+        network: &Network,
+        is_resynced: bool,
+    ) {
+        self.follow_vrfs(network);
+        debts.trim_outdated();
+        let unexpected = self.unexpected_since_the_restore();
+        let LostExpects { accepted, shown } = &self.lost_expects;
+        let mut accepted = accepted.clone().filter(|_| debts.follows_a_restore());
+        let is_shown = |cause: &str| shown.contains(cause) && !unexpected.contains(cause);
+        accepted.iter().for_each(|it| debts.take_acceptances(it, is_shown));
+        let mut sources = Vec::from_iter(&self.inherited);
+        sources.sort_by_key(|it| matches!(it.source, Source::Alert { .. }));
+        for Inherited { source, is_adopted, fork, .. } in sources {
+            match source {
+                Source::Record(lost) if fork.is_some() || *is_adopted && !is_resynced => {
+                    debts.adopt_owed(lost, *fork, network)
+                }
+                Source::Record(lost) => {
+                    debts.adopt(lost.less_acceptances(&unexpected), network, is_resynced);
+                    accepted = debts.adopted_acceptances(lost).map(Box::new).or(accepted);
+                }
+                Source::Alert { loss, starts_ms } => {
+                    let since = crate::moments::before(Position(0), *starts_ms);
+                    loss.add_to(debts, &Moment { switch: loss.switch.clone(), ..since }, network);
+                }
+            }
+        }
+        self.lost_expects = LostExpects { accepted, shown: BTreeSet::new() };
+    }
+
+    /// Drops the samples of what a first resync has brought, and the lost log had accepted. A sweep
+    /// samples again whatever else stands.
+    pub(super) fn less_lost_expects(
+        &mut self,
+        mut samples: Vec<Sample>,
+        ledger: &Ledger,
+        network: &Network,
+    ) -> Vec<Sample> {
+        let Some(lost) = &self.lost_expects.accepted else { return samples };
+        let unexpected = self.unexpected_since_the_restore();
+        let mut shown = Vec::new();
+        samples.retain(|it| {
+            let (cause, opened) = (&it.fault.cause, it.opened.position);
+            let header = it.header().resolve(network);
+            if unexpected.contains(cause.as_str())
+                || !header.is_some_and(|own| lost.accepts(&it.fault, &own))
+            {
+                return true;
+            }
+            if opened > self.debts.swept() {
+                // Only a sweep tells whether a resync is its switch's first.
+                return !step_at(ledger, opened)
+                    .is_ok_and(|it| it.step.changes.iter().any(|it| it.may_skip()));
+            }
+            let is_shown = self.debts.is_a_first_resync(opened);
+            shown.extend(is_shown.then(|| cause.clone()));
+            !is_shown
+        });
+        self.lost_expects.shown.extend(shown);
+        samples
+    }
+
+    /// The root causes that this log has seen a change open unexpectedly. It knows better than a copy.
+    fn unexpected_since_the_restore(&self) -> BTreeSet<&str> {
+        let all = self.samples.iter().chain(self.outages.iter().map(|it| &it.sample));
+        let own = all.filter(|it| self.debts.is_a_change_since_the_restore(it.opened.position));
+        own.map(|it| it.fault.cause.as_str()).collect()
+    }
+
+    /// Keeps aside what was lost in a VRF that the network lacks, until an edit adds that again.
+    fn follow_vrfs(&mut self, network: &Network) {
+        for (vrf, lost) in self.inherited.iter().flat_map(|it| it.source.beyond(network)) {
+            self.unplaced.entry(vrf.clone()).or_default().insert(lost);
+        }
+        let back = self.unplaced.extract_if(.., |vrf, _| network.past_vrf_id(vrf).is_some());
+        let mut losses = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+        for (vrf, all) in back {
+            for (starts_ms, switch, dst) in all {
+                losses
+                    .entry((starts_ms, switch))
+                    .or_default()
+                    .entry(vrf.clone())
+                    .or_default()
+                    .push(dst);
+            }
+        }
+        for ((starts_ms, switch), prefixes) in losses {
+            self.handle_lost_alert(Loss { switch, prefixes, is_cut_short: false }, starts_ms);
+        }
+    }
+
     /// Finds out what is owed for the alerts that have fired before a sweep has read their steps.
     /// Call it after each [look](Self::look). If an edge port is to blame, it reads all routes once.
     pub fn account_ahead(&mut self, ledger: &Ledger, now_ms: u64) -> Result<(), Error> {
@@ -137,20 +248,23 @@ impl Pages {
 
     /// Takes over the debts of a log node's copy from before a restore.
     pub fn handle_lost(&mut self, mut lost: Pages) {
+        let reach = lost.reach();
         lost.debts.append(lost.ahead);
-        lost.inherited.into_iter().for_each(|it| self.inherit(it.source));
-        self.inherit(Source::Record(lost.debts.into()));
+        lost.inherited.into_iter().for_each(|it| self.inherit(it.source, it.reach));
+        self.inherit(Source::Record(lost.debts.into()), Some(reach));
     }
 
     /// Likewise, for an alert that fired then.
     pub fn handle_lost_alert(&mut self, loss: Loss, starts_ms: u64) {
-        self.inherit(Source::Alert { loss, starts_ms });
+        self.inherit(Source::Alert { loss, starts_ms }, None);
     }
 
     /// Each log node hands over its own copy.
-    fn inherit(&mut self, source: Source) {
-        if self.inherited.iter().all(|it| it.source != source) {
-            self.inherited.push(Inherited { source, is_adopted: false });
+    fn inherit(&mut self, source: Source, reach: Option<Reach>) {
+        let is_new = reach.as_ref().is_none_or(|it| self.lineage.admit(it));
+        if is_new && self.inherited.iter().all(|it| it.source != source) {
+            let fork = reach.as_ref().and_then(|it| self.lineage.early_fork(it));
+            self.inherited.push(Inherited { source, is_adopted: false, reach, fork });
         }
     }
 }

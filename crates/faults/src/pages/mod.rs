@@ -9,26 +9,30 @@
 
 pub mod earlier;
 mod following;
+mod lineage;
 mod listing;
 mod losses;
 mod outage;
 mod paging;
 mod sample;
+mod sight;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_cluster::message::Restore;
+use hopcheck_cluster::message::{BlindSpot, Restore};
 use hopcheck_cluster::{Uninstalled, UninstalledChange};
 use hopcheck_ledger::{Base, Error, Head, Ledger};
-use hopcheck_model::{Fault, Footprint, KeyRange, Name, Position, Scope, Waiver};
+use hopcheck_model::{Fault, Footprint, KeyRange, Match, Name, Network, Position, Scope, Waiver};
 use serde::{Deserialize, Serialize};
 
-use self::losses::Inherited;
+use self::lineage::Lineage;
 pub use self::losses::Loss;
+use self::losses::{Inherited, LostExpects, Unplaced};
 use self::outage::Outage;
 pub use self::paging::Paging;
 use self::sample::Sample;
+use self::sight::Blindness;
 use self::verdicts::Reading;
 use crate::register::{abridge, id_of};
 use crate::sweep::{Debts, Lookback, Sweep, Swept};
@@ -61,15 +65,22 @@ pub struct Pages {
     weighed: BTreeSet<Name>,
     /// What parts of the log owed that a restore has lost.
     inherited: Vec<Inherited>,
+    unplaced: Unplaced,
+    lost_expects: LostExpects,
+    lineage: Lineage,
     /// The destinations that the last sweep gave up on.
     too_complex: Vec<String>,
     /// When a sweep last found that retention had dropped steps which none had read.
     gap_ms: Option<u64>,
+    /// When one last couldn't work out all that its steps had lost.
+    unsure_ms: Option<u64>,
     /// The steps, unswept or unsampled, that only took back changes which were never installed.
     retractions: BTreeSet<Position>,
     /// Those in the cut of the sweep that is being taken in.
     #[serde(skip)]
     uninstalled: Vec<UninstalledChange>,
+    #[serde(skip)]
+    blindness: Blindness,
     /// The sweep that is under way, and the last that this leader has taken in.
     #[serde(skip)]
     asked: Option<Asked>,
@@ -100,6 +111,8 @@ pub struct Conditions {
     pub restore: Option<Restore>,
     /// Some switch has yet to send its tables again after a restore.
     pub awaits_a_resync: bool,
+    /// They are needed only while [`Paging::has_suspects`].
+    pub blind: Option<Vec<BlindSpot>>,
     /// At least the unswept steps that only took back changes which were never installed.
     pub retractions: Vec<Position>,
     pub now_ms: u64,
@@ -172,12 +185,13 @@ impl Pages {
     pub fn has_news_for(&self, older: &Self) -> bool {
         fn brief(own: &Pages) -> impl PartialEq {
             let samples = own.samples.iter().filter(|it| it.is_listed || it.has_stood);
-            let samples = samples.map(|it| (&it.probe, &it.opened, it.paged_ms));
-            let outages = own.outages.iter().map(|it| (it.alert(), &it.causes, &it.sample.steps));
+            let samples = samples.map(|it| (&it.probe, &it.opened, it.paged_ms, &it.awaited));
+            let outages =
+                own.outages.iter().map(|it| (it.alert(), &it.causes, &it.sample.steps, &it.unseen));
             let inherited = Vec::from_iter(own.inherited.iter().map(|it| it.is_adopted));
-            let doubts = (&own.too_complex, own.gap_ms);
+            let doubts = (&own.too_complex, own.gap_ms, own.unsure_ms);
             let firing = (Vec::from_iter(samples), Vec::from_iter(outages));
-            (own.base, firing, &own.weighed, inherited, doubts, &own.retractions)
+            (own.base, firing, &own.weighed, (inherited, &own.unplaced), doubts, &own.retractions)
         }
         brief(self) != brief(older)
             || self.debts.has_news_for(&older.debts)
@@ -197,7 +211,14 @@ impl Pages {
         // A later time is by a clock that was ahead of this one.
         let outages = self.outages.iter_mut().map(|it| &mut it.sample);
         let opened = self.samples.iter_mut().chain(outages).map(|it| &mut it.opened.unix_ms);
-        opened.chain(&mut self.gap_ms).for_each(|it| *it = conditions.now_ms.min(*it));
+        opened
+            .chain(&mut self.gap_ms)
+            .chain(&mut self.unsure_ms)
+            .for_each(|it| *it = conditions.now_ms.min(*it));
+        self.blindness.update(conditions.blind.as_deref(), conditions.now_ms);
+        for Sample { awaited, opened, .. } in &mut self.samples {
+            awaited.retain(|it| self.blindness.may_hide(it, opened.unix_ms));
+        }
         if conditions.after_ms.is_none() {
             // Sweeps go on, so their samples are there when alerts are turned on.
             self.reading = Reading::at(self.debts.swept().min(head.stored), head);
@@ -244,13 +265,15 @@ impl Pages {
         let now = ledger.head().stored;
         let standing = self.examine(ledger, looked, (now, conditions.now_ms), is_late)?;
 
-        self.is_stale |= due.iter().any(|&it| self.samples[it].is_listed);
+        let held = standing.iter().filter(|it| it.is_listed && it.is_held()).count();
+        self.is_stale |= due.iter().filter(|&&it| self.samples[it].is_listed).count() > held;
         let mut indexes = 0..;
         self.samples.retain(|_| !indexes.next().is_some_and(|it| due.contains(&it)));
         let (firing, waiting): (Vec<_>, Vec<_>) =
             standing.into_iter().partition(|it| it.is_due(old_ms, &waivers, &network));
         self.samples.extend(waiting);
         self.is_stale |= !firing.is_empty();
+        let firing = self.less_lost_expects(firing, ledger, &network);
         self.fire(firing, conditions.now_ms);
         Ok(())
     }
@@ -287,12 +310,13 @@ impl Pages {
         let restore = conditions.restore.filter(|it| is_recent(it) || !self.inherited.is_empty());
         debts.follow_restore(restore);
         if let Some(setup) = &head.setup {
-            Inherited::add_all(self.inherited.iter(), &mut debts, &setup.network, is_resynced);
+            self.add_inherited(&mut debts, &setup.network, is_resynced);
         }
         debts.trim();
         let granted = conditions.waivers.iter().filter(|it| it.after <= head.stored);
         let fresh = granted.clone().filter(|it| !self.weighed.contains(&it.id));
-        let retiring = fresh.filter(|it| self.follows_a_page(it)).cloned().collect();
+        let retiring = fresh.flat_map(|it| Some(self.retiring(it, &head.setup.as_ref()?.network)));
+        let retiring = retiring.flatten().collect();
         let asked = Asked {
             base: head.base,
             now_ms: conditions.now_ms,
@@ -319,22 +343,38 @@ impl Pages {
         let Some(asked) = self.asked.take().filter(|it| it.base == self.base) else {
             return Ok(());
         };
-        let Swept { debts, found, standing, watched, broken, too_complex, has_gap } = swept;
+        let Swept {
+            debts,
+            found,
+            standing,
+            watched,
+            broken,
+            too_complex,
+            has_gap,
+            is_unsure,
+            grown,
+        } = swept;
         let earlier = std::mem::replace(&mut self.debts, debts).swept().min(self.debts.swept());
         self.ahead.keep_after(self.debts.swept());
         (self.too_complex, self.weighed) = (too_complex, asked.weighed.clone());
         self.gap_ms = has_gap.then_some(asked.now_ms).or(self.gap_ms);
+        self.unsure_ms = is_unsure.then_some(asked.now_ms).or(self.unsure_ms);
         match asked.is_resynced {
             true => _ = self.inherited.drain(..asked.inherited),
             false => {
                 self.inherited[..asked.inherited].iter_mut().for_each(|it| it.is_adopted = true)
             }
         }
+        self.samples.iter_mut().for_each(|it| it.is_unmodelled = false);
         self.listed = standing.iter().map(id_of).collect();
         self.found = found.iter().map(|it| (id_of(&it.fault), it.fault.clone())).collect();
         self.debts.repaid = touched_by(&uninstalled.changes, &self.debts.repaid);
+        self.debts.given_up.retain(|_, it| {
+            *it = touched_by(&uninstalled.changes, it);
+            !it.ranges().is_empty()
+        });
         self.uninstalled = uninstalled.changes;
-        self.take_listing((found, watched), &asked, (&broken, earlier), &network);
+        self.take_listing((found, watched, grown), &asked, (&broken, earlier), (ledger, &network));
         self.uninstalled = Vec::new();
         self.is_stale |= self.outages.iter().any(|it| !it.lookbacks.is_empty());
         self.drop_spare_samples();
@@ -342,13 +382,20 @@ impl Pages {
         Ok(())
     }
 
-    /// Only a waiver that is granted after a page can retire what that was about.
-    fn follows_a_page(&self, waiver: &Waiver) -> bool {
-        let mut all = self.samples.iter().chain(self.outages.iter().map(|it| &it.sample));
-        all.any(|it| {
-            it.paged_ms.is_some_and(|at| at <= waiver.granted_us / 1000)
-                && it.is_about(&waiver.expect.matching, &self.debts)
-        })
+    /// A waiver can retire only a loss that had paged when it was granted. So this cuts it down to the
+    /// VRFs that have one.
+    fn retiring(&self, waiver: &Waiver, network: &Network) -> Vec<Waiver> {
+        let all = self.samples.iter().chain(self.outages.iter().map(|it| &it.sample));
+        let paged = all.filter(|it| it.paged_ms.is_some_and(|at| at <= waiver.granted_us / 1000));
+        let lost = paged.flat_map(|it| it.losses(&self.debts, network));
+        let own =
+            lost.filter(|&(vrf, dst)| waiver.expect.matching.overlaps(&Match::route(vrf, dst)));
+        let within = |vrf| {
+            let mut own = waiver.clone();
+            own.expect.matching.vrf = Some(vrf);
+            own
+        };
+        BTreeSet::from_iter(own.map(|it| it.0)).into_iter().map(within).collect()
     }
 
     /// The oldest go, and of several with one probe all but the latest.

@@ -1,8 +1,8 @@
 //! A sample that has fired, and which samples share its alert.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Name, Position, TrackedFault};
+use hopcheck_model::{Name, Position, Row, TrackedFault};
 use serde::{Deserialize, Serialize};
 
 use super::following::Destination;
@@ -13,7 +13,7 @@ use crate::register::{id_of, tracked};
 use crate::replay::Probe;
 use crate::sweep::{Lookback, union};
 
-/// A root cause has this many alerts beside its first. Further outages share the last.
+/// A root cause has this many alerts for one destination, as it cuts off more and more. Others share them.
 const MOST_APART: usize = 16;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,10 +35,13 @@ pub(super) struct Outage {
     /// The last sweep had room to name all its destinations.
     #[serde(default)]
     pub names_all: bool,
+    /// It seems mended only by the steps with which these switches' tables ceased to be known.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unseen: BTreeMap<Name, Position>,
     /// All that it named is mended. It ends with the next sweep, unless one of these finds a fault.
     #[serde(skip)]
     pub lookbacks: Vec<Lookback>,
-    /// Sweeps have found it mended since this cut, but perhaps only by a change that isn't installed.
+    /// The last sweep found it mended on this cut, but only by a change that isn't installed.
     #[serde(skip)]
     pub mended_at: Option<Position>,
 }
@@ -46,8 +49,20 @@ pub(super) struct Outage {
 impl Outage {
     pub fn new(sample: Sample, id: Name, apart: Option<Position>) -> Self {
         let (causes, fired, finding) = ([id.clone()].into(), sample.seen, sample.probe.clone());
-        let (joined, names_all, lookbacks, mended_at) = Default::default();
-        Self { sample, id, apart, causes, fired, finding, joined, names_all, lookbacks, mended_at }
+        let (joined, unseen, names_all, lookbacks, mended_at) = Default::default();
+        Self {
+            sample,
+            id,
+            apart,
+            causes,
+            fired,
+            finding,
+            joined,
+            unseen,
+            names_all,
+            lookbacks,
+            mended_at,
+        }
     }
 
     pub fn tracked(&self) -> TrackedFault {
@@ -106,7 +121,9 @@ impl Outage {
             && other.opened.position > other.unlisted_at
             && other.opened.position == own.opened.position;
         let is_of_its_cause = self.causes.contains(id)
-            && (is_fresh || other.origin == Origin::Cause || own.shows(other));
+            && (is_fresh
+                || other.origin == Origin::Cause
+                || own.shows(other) && !self.is_outgrown_by(other));
         // A prefix that several switches withdraw is one outage, and is named after the first.
         let is_lost_alike =
             other.is_lost_everywhere() && own.is_lost_everywhere() && own.shows(other);
@@ -114,6 +131,14 @@ impl Outage {
         self.is_as_grave_as(other)
             && (is_of_its_step || is_of_its_cause || is_lost_alike || is_owed_alike)
             || self.is_one_incident_with(other)
+    }
+
+    /// Whether a later verdict shows more than another path into the same fault.
+    fn is_outgrown_by(&self, other: &Sample) -> bool {
+        let Probe { header, intent, row, .. } = &other.probe;
+        other.origin == Origin::Verdict
+            && other.opened.position > self.fired
+            && (*header != self.finding.header || intent.is_some() || *row == Some(Row::CutsOff))
     }
 
     /// Whether a later verdict has found its finding new. It was mended then, though no sweep saw that.
@@ -173,7 +198,11 @@ impl Pages {
             let mut all = self.outages.iter().enumerate();
             let shared = (all.position(|(index, it)| it.speaks_for(&sample, &id, index >= older)))
                 .or(has_label(apart).copied())
-                .or(namesakes.get(MOST_APART).copied());
+                .or(namesakes
+                    .iter()
+                    .copied()
+                    .filter(|&it| self.outages[it].sample.shows(&sample))
+                    .nth(MOST_APART));
             match shared {
                 Some(index) => self.outages[index].add(sample, id),
                 None if self.outages.len() >= MOST_KEPT => {}

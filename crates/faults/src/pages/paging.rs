@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Base, Head};
-use hopcheck_model::{Name, Network, Position, TrackedFault, Waiver};
+use hopcheck_model::{End, Moment, Name, Network, Position, TrackedFault, Waiver};
 
 use super::{Loss, Pages};
 use crate::alerts::Alert;
-use crate::register::{id_of, tracked};
+use crate::register::{Register, id_of, tracked};
 use crate::waivers::covers;
 
 #[derive(Clone, Default)]
@@ -15,14 +15,21 @@ pub struct Paging {
     pub(crate) alerts: Vec<Alert>,
     /// By the id of an alert's root cause, the switches on its witnesses' paths.
     pub(crate) switches: BTreeMap<Name, BTreeSet<Name>>,
+    /// Those of them that a loop goes round, or that lose the packet.
+    pub(crate) culprits: BTreeMap<Name, BTreeSet<Name>>,
     /// One for each id that pages, or will if it lasts.
     faults: BTreeMap<Name, TrackedFault>,
+    /// By blind switch, the root causes that are only suspected because of it.
+    pub(crate) suspects: BTreeMap<Name, BTreeSet<String>>,
+    /// The ids of all the root causes that the alerts speak for.
+    told: BTreeSet<Name>,
     /// The base and the position of this leader's last sweep.
     pub swept: Option<(Base, Position)>,
     /// The ids of the root causes that it listed, which are neither expected nor waived.
     listed: BTreeSet<Name>,
     pub too_complex: Vec<String>,
     pub(crate) gap_ms: Option<u64>,
+    pub(crate) unsure_ms: Option<u64>,
     /// Nothing that a restore has lost remains to be taken over.
     pub has_inherited: bool,
 }
@@ -34,7 +41,13 @@ impl Pages {
             loss: network.and_then(|network| Loss::of(&it.sample, self, network)),
             ..it.alert()
         });
-        let firing = self.outages.iter().map(|it| TrackedFault { pages: true, ..it.tracked() });
+        let standing = self.outages.iter().filter(|it| it.mended_at.is_none());
+        // An alert keeps its label when another root cause takes over, but a line's id follows its cause.
+        let firing = standing.map(|it| TrackedFault {
+            id: id_of(&it.sample.fault),
+            pages: true,
+            ..it.tracked()
+        });
         let young = self.samples.iter().filter(|it| it.is_listed);
         let young = young.map(|it| {
             let latest = self.found.get(&id_of(&it.fault)).filter(|_| it.steps.is_empty());
@@ -54,35 +67,60 @@ impl Pages {
             }
         }
         let mut switches = BTreeMap::<_, BTreeSet<_>>::new();
+        let mut culprits = switches.clone();
         for outage in &self.outages {
+            let ends = outage.sample.fault.witness.paths.iter().flat_map(|it| match it.end {
+                End::Loop => it.cycle(),
+                End::Delivered => &[],
+                _ => &it.hops[it.hops.len().saturating_sub(1)..],
+            });
+            culprits.entry(outage.id.clone()).or_default().extend(ends.map(|it| it.switch.clone()));
             let own = outage.sample.fault.witness.hops().map(|it| it.switch.clone());
             switches.entry(outage.id.clone()).or_default().extend(own);
         }
+        let mut suspects = BTreeMap::<_, BTreeSet<_>>::new();
+        for sample in &self.samples {
+            for switch in &sample.awaited {
+                suspects.entry(switch.clone()).or_default().insert(sample.fault.cause.clone());
+            }
+        }
         Paging {
+            suspects,
             alerts: alerts.collect(),
             switches,
+            culprits,
             faults,
+            told: self.outages.iter().flat_map(|it| it.causes.iter().cloned()).collect(),
             swept: self.answered.as_ref().map(|it| (it.base, self.debts.swept())),
             listed: self.listed.clone(),
             too_complex: self.too_complex.clone(),
             gap_ms: self.gap_ms,
+            unsure_ms: self.unsure_ms,
             has_inherited: self.inherited.is_empty(),
         }
     }
 }
 
 impl Paging {
+    /// Whether some page waits for a blind switch.
+    pub fn has_suspects(&self) -> bool {
+        !self.suspects.is_empty()
+    }
+
     /// Marks those of an audit's faults that page or are waived. After them it puts those that no
     /// audit lists, such as a prefix that is lost everywhere.
     pub fn complete(
         &self,
         mut audited: Vec<TrackedFault>,
+        register: &Register,
         in_force: &[Waiver],
         network: &Network,
     ) -> Vec<TrackedFault> {
-        let mut others = self.faults.clone();
+        let mut others =
+            BTreeMap::from_iter(self.ids(register).map(|id| (id, self.faults[id].clone())));
         for fault in &mut audited {
-            fault.pages = others.remove(&fault.id).is_some_and(|it| it.pages);
+            fault.pages = others.remove(&fault.id).is_some_and(|it| it.pages)
+                || self.told.contains(&fault.id);
             let (witness, is_listed) = (&fault.fault.witness, self.listed.contains(&fault.id));
             let header = witness.header.resolve(network);
             let waiver =
@@ -94,8 +132,15 @@ impl Paging {
         audited
     }
 
-    /// The ids that [`Self::complete`] lists whatever the audit has.
-    pub fn ids(&self) -> impl Iterator<Item = &Name> {
-        self.faults.keys()
+    /// The ids that [`Self::complete`] lists whatever the audit has. The register may know of later repairs.
+    pub fn ids<'a>(&'a self, register: &'a Register) -> impl Iterator<Item = &'a Name> {
+        let is_later = |at: &Moment| {
+            self.swept.is_some_and(|(base, swept)| base == register.base && at.position > swept)
+        };
+        let cleared = register.cleared.iter().map(|it| &it.tracked);
+        let mended = BTreeSet::from_iter(
+            cleared.filter(|it| it.cleared.as_ref().is_some_and(is_later)).map(|it| &it.id),
+        );
+        self.faults.keys().filter(move |id| !mended.contains(id))
     }
 }

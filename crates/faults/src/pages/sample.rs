@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{
-    Blast, End, Family, Fault, Footprint, Header, Key, KeyRange, Kind, Match, Moment, Name,
-    NamedHeader, Network, Op, Position, Prefix, Row, Scope, Violation, Waiver,
+    Blast, End, Family, Fault, Footprint, Header, Key, KeyRange, Kind, Moment, Name, NamedHeader,
+    Network, Op, Position, Prefix, Row, Scope, Violation, VrfId, Waiver,
 };
 use serde::{Deserialize, Serialize};
 
 use super::Pages;
+use super::sight::UnmodelledRoutes;
 use crate::moments::moment_of;
 use crate::probes::{listed_headers, listed_prefixes};
 use crate::replay::{Life, Probe, lives};
@@ -47,6 +48,12 @@ pub(super) struct Sample {
     /// When it first paged.
     pub paged_ms: Option<u64>,
     pub blast: Option<Blast>,
+    /// It is only suspected, until these switches have reported.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub awaited: BTreeSet<Name>,
+    /// It rests on a route that isn't modelled, so it waits for the next sweep.
+    #[serde(default)]
+    pub is_unmodelled: bool,
 }
 
 /// A step that has lost claims. Its switch tells it from one that a lost log had at the same position.
@@ -89,6 +96,8 @@ impl Sample {
             has_stood: false,
             paged_ms: None,
             blast: None,
+            awaited: BTreeSet::new(),
+            is_unmodelled: false,
             fault,
         }
     }
@@ -120,8 +129,14 @@ impl Sample {
             && self.steps.is_empty()
     }
 
+    pub fn is_held(&self) -> bool {
+        self.is_unmodelled || !self.awaited.is_empty()
+    }
+
     pub fn is_due(&self, old_ms: u64, in_force: &[Waiver], network: &Network) -> bool {
-        self.opened.unix_ms <= old_ms && !(self.has_stood && self.is_waived(in_force, network))
+        self.opened.unix_ms <= old_ms
+            && !self.is_held()
+            && !(self.has_stood && self.is_waived(in_force, network))
     }
 
     /// Whether its root cause is only that a destination is lost everywhere.
@@ -149,12 +164,25 @@ impl Sample {
         self.shows(other) || header.is_some_and(|it| self.part.holds(Key::of(&it)))
     }
 
-    /// Whether the match has any of its destinations.
-    pub fn is_about(&self, matching: &Match, debts: &Debts) -> bool {
-        let Some(dst) = matching.dst.map(|it| it.enclosing()) else { return false };
-        let mut owed = self.steps.iter().flat_map(|it| debts.owed_by(it.position));
-        listed_prefixes(&self.fault.witness).any(|it| it.overlaps(dst))
-            || owed.any(|(_, it)| it.overlaps(dst))
+    /// The destinations that it is about and that are owed, or may turn out to be.
+    pub fn losses(&self, debts: &Debts, network: &Network) -> Vec<(VrfId, Prefix)> {
+        let mut all = Vec::from_iter(self.steps.iter().flat_map(|it| debts.owed_by(it.position)));
+        if let Some(header) = self.header().resolve(network) {
+            // One that is listed less its longer routes may lack any address.
+            let whole =
+                self.fault.witness.addresses.iter().filter_map(|it| it.parse::<Prefix>().ok());
+            let named = whole.chain([Prefix::host(header.family, header.dst)]);
+            let is_anothers = |dst: &Prefix| {
+                let since = debts.owed_since(&Header::to(header.vrf, dst.family(), dst.bits()));
+                since.is_some_and(|it| {
+                    self.paged_ms < Some(it.unix_ms)
+                        && !self.steps.contains(&Culprit::of(it))
+                        && !self.is_listed
+                })
+            };
+            all.extend(named.filter(|it| !is_anothers(it)).map(|dst| (header.vrf, dst)));
+        }
+        all
     }
 
     /// Whether it has yet to be given its verdict's step.
@@ -186,14 +214,16 @@ impl Sample {
         is_undeclared(&self.fault.witness) || self.fault.cause.ends_with("out of an unlinked port")
     }
 
-    /// An undeclared port is worth a warning only if nothing delivers any of its destinations.
-    fn weigh(&mut self, engine: &mut Engine, network: &Network) {
+    /// An undeclared port is worth a warning only if nothing delivers any of its destinations, or did.
+    fn weigh(&mut self, engine: &mut Engine, is_owed: bool, network: &Network) {
         let witness = &self.fault.witness;
+        let was_delivered =
+            is_owed || self.origin == Origin::Verdict && witness.finding != Some(Row::DeadEnd);
         if self.is_of_an_unlinked_port() {
             let all = listed_headers(witness, network).filter_map(|it| engine.faults_of(&it));
             let is_delivered = all.flatten().any(|it| it.witness.finding != Some(Row::DeadEnd));
             let is_whole = self.fault.prefix_count() == witness.addresses.len() as u64;
-            self.is_mild = is_whole && !is_delivered;
+            self.is_mild = is_whole && !is_delivered && !was_delivered;
         }
     }
 
@@ -234,7 +264,7 @@ impl Pages {
     pub(super) fn examine(
         &self,
         ledger: &Ledger,
-        samples: Vec<Sample>,
+        mut samples: Vec<Sample>,
         (now, now_ms): (Position, u64),
         is_late: &dyn Fn() -> bool,
     ) -> Result<Vec<Sample>, Error> {
@@ -247,6 +277,13 @@ impl Pages {
             false if it.lacks_its_step() => Position(it.seen.0.saturating_sub(1)),
             false => it.seen,
         };
+        // Its age is by the clock, so a repair counts even if its verdict is held up.
+        let logged = ledger.head().position;
+        if logged > now {
+            let probes = Vec::from_iter(samples.iter().map(|it| (logged, &it.probe)));
+            let mut lives = lives(ledger, &probes, logged, is_late)?.into_iter();
+            samples.retain(|_| lives.next().flatten().is_some());
+        }
         let probes = Vec::from_iter(samples.iter().map(|it| (start(it), &it.probe)));
         let (lives, mut standing) = (lives(ledger, &probes, now, is_late)?, Vec::new());
         for (mut sample, life) in samples.into_iter().zip(lives) {
@@ -270,14 +307,6 @@ impl Pages {
                 }
                 _ => {}
             }
-            if sample.is_listed && sample.is_mild && sample.opened.position > ledger.oldest() {
-                // A verdict's black hole shows that a claimed destination did work.
-                let verdict = ledger.verdict(sample.opened.position)?.unwrap_or_default();
-                let mut lost = verdict.violations.iter().filter(|it| it.kind == Kind::BlackHole);
-                sample.is_mild = sample.opened.or_before
-                    || sample.probe.kind != Kind::BlackHole
-                    || lost.all(|it| it.finding == Some(Row::DeadEnd));
-            }
             (sample.seen, sample.has_stood) = (now, true);
             standing.extend(is_plain.then_some((sample, header)));
         }
@@ -288,12 +317,16 @@ impl Pages {
         let others = doubtful.flat_map(|it| listed_headers(&it.fault.witness, &network));
         let headers = standing.iter().map(|it| it.1).chain(others).collect();
         let (mut engine, _) = engine_for(ledger, now, headers)?;
-        let named = standing.into_iter().filter_map(|(mut sample, header)| {
-            sample.weigh(&mut engine, &network);
-            let counts = self.name(&mut sample, &header, &mut engine);
-            counts.then_some(sample)
-        });
-        Ok(named.collect())
+        let (mut unmodelled, mut named) = (UnmodelledRoutes::of(&engine), Vec::new());
+        for (mut sample, header) in standing {
+            sample.weigh(&mut engine, self.debts.owed_since(&header).is_some(), &network);
+            if self.name(&mut sample, &header, &mut engine) {
+                sample.awaited = self.blindness.awaited_by(&sample, ledger)?;
+                sample.is_unmodelled = unmodelled.explain(&sample, &header, ledger)?;
+                named.extend((sample.is_listed || !sample.is_unmodelled).then_some(sample));
+            }
+        }
+        Ok(named)
     }
 
     /// Gives a sample that stands its root cause and its blast radius, and says whether it counts.
@@ -315,21 +348,24 @@ impl Pages {
         let owed = self.debts.owed_since(header);
         sample.steps.extend(owed.or(is_unswept.then_some(&sample.opened)).map(Culprit::of));
         let is_lost = sample.probe.kind == Kind::BlackHole && (is_unswept || owed.is_some());
+        let mut all = self.samples.iter().chain(self.outages.iter().map(|it| &it.sample));
+        let is_its_own = |it: &&Sample| {
+            it.is_listed && it.shows(sample) && !(is_lost && it.steps.is_disjoint(&sample.steps))
+        };
         sample.fault.cause = match nearest {
             Some(fault) if !is_unswept && self.debts.accepts(&fault, header) => return false,
             Some(fault) => fault.cause,
-            None if is_lost || is_too_complex => {
-                let switch = sample.opened.switch.as_ref().or(sample.probe.entry.as_ref());
-                format!("{} {LOST}", switch.map_or("the network", Name::as_str))
-            }
-            // Nothing delivers it, but it may be claimed all the same, as by a translation.
-            None => {
-                let mut all = self.samples.iter().chain(self.outages.iter().map(|it| &it.sample));
-                let Some(listed) = all.find(|it| it.is_listed && it.shows(sample)) else {
-                    return false;
-                };
-                listed.fault.cause.clone()
-            }
+            // Nothing delivers it, but a sweep may count it all the same.
+            None => match all.find(is_its_own) {
+                Some(listed) if !(is_lost && listed.is_lost_everywhere()) => {
+                    listed.fault.cause.clone()
+                }
+                _ if is_lost || is_too_complex => {
+                    let switch = sample.opened.switch.as_ref().or(sample.probe.entry.as_ref());
+                    format!("{} {LOST}", switch.map_or("the network", Name::as_str))
+                }
+                _ => return false,
+            },
         };
         true
     }

@@ -15,6 +15,9 @@ use headers::{PROBES_PER_FAULT, headers_like, headers_of};
 pub(crate) use headers::{causes_behind, listed_headers, listed_prefixes, meets, prefix_of};
 use replay::{Replay, Seen};
 
+/// A round may be far behind a storm, whose witnesses take gigabytes.
+const STEPS_READ_AT_ONCE: u64 = 1024;
+
 /// New probes, times the network's switches, that one replay takes on: a few seconds.
 const MOST_WORK: usize = 3_000_000;
 
@@ -40,13 +43,15 @@ impl Probes {
         now_ms: u64,
     ) -> Result<(), Error> {
         let (from, network) = (register.through, network_of(ledger)?);
-        let verdicts =
-            if from < to { ledger.exceptions(from.next()..=to)? } else { BTreeMap::new() };
-        let joining: BTreeMap<Position, Vec<Header>> = (verdicts.iter())
-            .map(|(&position, judgement)| (position, headers_of(judgement, &network)))
-            .filter(|(_, headers)| !headers.is_empty())
-            .take(most_probes(&network))
-            .collect();
+        let (mut joining, most) = (BTreeMap::<Position, Vec<Header>>::new(), most_probes(&network));
+        let mut after = from;
+        while after < to && joining.len() < most {
+            let last = to.min(Position(after.0 + STEPS_READ_AT_ONCE));
+            let verdicts = ledger.exceptions(after.next()..=last)?.into_iter();
+            let headers = verdicts.map(|(position, it)| (position, headers_of(&it, &network)));
+            joining.extend(headers.filter(|it| !it.1.is_empty()).take(most - joining.len()));
+            after = last;
+        }
         for &header in register.open.values().flat_map(|record| &record.probes) {
             self.seen.entry(header).or_default();
         }

@@ -10,19 +10,20 @@
 //! No header speaks for the others once an unexpected fault has overlapped the cause: see `lapses`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
 use std::slice::from_ref;
 use std::sync::Arc;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    End, Expect, Fault, Footprint, Header, Key, KeyRange, Kind, Match, Network, Op, Position,
-    Prefix, Scope, Step, SwitchId, Target, Violation,
+    End, Expect, Fault, Footprint, Header, Interval, Key, KeyRange, Kind, Masked, Match, Network,
+    Op, Position, Prefix, Scope, Step, SwitchId, Target, Violation,
 };
 use hopcheck_oracle::Oracle;
 
 use super::audits::{lacks_a_route, reach_of};
 use super::classes::{Class, Classes};
-use super::debts::{Accepted, Headers, Lapsed, Overlap, Suspended, other_fields, tidy};
+use super::debts::{Accepted, Debts, Headers, Lapsed, Overlap, Suspended, other_fields, tidy};
 use super::older::{self, Candidate};
 use super::ranges::{destinations, difference, host_of, intersection, prefixes, union};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
@@ -41,6 +42,9 @@ const MOST_PARTS: usize = 256;
 /// So many headers of a set are tried for one that is no exception. Without one, its class may page.
 const MOST_TRIES: usize = 8192;
 
+/// Up to so many of a header's black holes are told apart by the switches that send into them.
+const MOST_CAUSES: usize = 64;
+
 /// How many headers a sweep can afford to follow.
 pub(super) fn most_headers(network: &Network) -> usize {
     LEAST_CLASSES.max(SWITCHES_FOR_CLASSES / network.switch_slots().max(1))
@@ -51,6 +55,8 @@ pub(super) struct Expectation {
     pub position: Position,
     pub expect: Expect,
     pub moved: Vec<Arc<Headers>>,
+    /// Those of their destinations that were owed after it.
+    pub owed: Scope,
     /// The step may act beyond the prefixes of its routes.
     pub is_broad: bool,
 }
@@ -62,6 +68,8 @@ pub(super) struct Acceptances<'a> {
     /// As they were at `from`.
     old: Vec<(String, Arc<Headers>)>,
     old_suspended: Vec<Suspended>,
+    old_provisional: Vec<Accepted>,
+    old_strays: BTreeMap<Header, BTreeSet<u64>>,
     expectations: Vec<Expectation>,
     /// The witnesses of unsafe verdicts.
     witnesses: &'a [Witnessed],
@@ -75,13 +83,16 @@ pub(super) struct Acceptances<'a> {
     /// What an unsafe step sent into a cause without expecting that. No other header speaks for these.
     refused: Vec<Accepted>,
     pub current: Vec<Accepted>,
+    pub provisional: Vec<Accepted>,
+    pub strays: BTreeMap<Header, BTreeSet<u64>>,
     pub suspended: Vec<Suspended>,
     pub lapsed: Vec<Lapsed>,
 }
 
 /// What a trail says of the headers that it speaks for.
 enum Ruling {
-    Accept(String),
+    /// And whether that holds only until they are delivered again.
+    Accept(String, bool),
     Suspend(Overlap),
     /// With the position at which it last held.
     Lapse(Overlap, Position),
@@ -104,6 +115,10 @@ impl<'a> Acceptances<'a> {
             from,
             old,
             old_suspended,
+            old_provisional: Vec::new(),
+            old_strays: BTreeMap::new(),
+            strays: BTreeMap::new(),
+            provisional: Vec::new(),
             expectations,
             witnesses,
             wanted,
@@ -147,6 +162,8 @@ impl<'a> Acceptances<'a> {
         let mut headers = BTreeSet::from_iter(moved().filter_map(first_of));
         let witnesses = self.witnesses.iter().rev().map(|it| it.header);
         headers.extend(witnesses.filter(|it| whole.holds(Key::of(it))).take(most));
+        let strays = Vec::from_iter(self.strays.extract_if(.., |it, _| whole.holds(Key::of(it))));
+        headers.extend(strays.into_iter().map(|it| it.0).take(most));
         let in_order = [&rerouted, &expected, &whole].into_iter().flat_map(Scope::ranges);
         let followed = suspended.ranges().iter().flat_map(|it| classes.range(it.first..=it.last));
         let mut chosen = BTreeSet::from_iter(followed.map(|it| *it.1));
@@ -171,7 +188,7 @@ impl<'a> Acceptances<'a> {
         let decided = self.decided.values().copied().collect();
         self.undecided = difference(&whole, &decided);
         let doubted = union([&rerouted, &decided]);
-        for it in &mut self.current {
+        for it in self.current.iter_mut().chain(&mut self.provisional) {
             it.headers.within = difference(&it.headers.within, &doubted);
         }
         for Suspended { header, headers: own, .. } in &mut self.old_suspended {
@@ -183,6 +200,29 @@ impl<'a> Acceptances<'a> {
             }
         }
         self.replay(source, headers).await
+    }
+
+    /// Takes over what else the last sweep knew of the acceptances in a scope.
+    pub fn recall(&mut self, debts: &Debts, scope: &Scope) {
+        self.provisional =
+            tidy(debts.provisional.iter().map(|it| it.cut(|own| intersection(own, scope))));
+        self.old_provisional = self.provisional.clone();
+        self.strays =
+            debts.strays.iter().filter(|it| scope.holds(Key::of(&it.0))).cloned().collect();
+        self.old_strays = self.strays.clone();
+    }
+
+    /// Ends what is provisional in the classes that no replay has followed, if they are `claimed` again.
+    /// So it does where the expected change was `retracted`.
+    pub fn end_provisional(&mut self, claimed: &Scope, retracted: &Scope) {
+        let back = union([&intersection(claimed, &self.undecided), retracted]);
+        for Accepted { cause, headers } in &mut self.provisional {
+            let ended = intersection(&headers.within, &back);
+            headers.within = difference(&headers.within, &ended);
+            for it in self.current.iter_mut().filter(|it| it.cause == *cause) {
+                it.headers.within = difference(&it.headers.within, &ended);
+            }
+        }
     }
 
     /// Returns what is excused for this sweep only.
@@ -261,9 +301,11 @@ impl<'a> Acceptances<'a> {
         for (ruling, Candidate { header, parts, .. }) in rulings.into_iter().zip(candidates) {
             let mut parts = parts.into_iter();
             match ruling {
-                Ruling::Accept(cause) => self
-                    .current
-                    .extend(parts.map(|headers| Accepted { cause: cause.clone(), headers })),
+                Ruling::Accept(cause, is_provisional) => {
+                    let all = parts.map(|headers| Accepted { cause: cause.clone(), headers });
+                    self.provisional.extend(all.clone().filter(|_| is_provisional));
+                    self.current.extend(all);
+                }
                 Ruling::Lapse(Overlap { cause, kind, intent, .. }, since) => {
                     let (cause, edits) =
                         (cause.expect("only a known one lapses"), self.window.edits_after(since));
@@ -363,10 +405,14 @@ impl<'a> Acceptances<'a> {
             BTreeSet::from_iter(waiting.map(|(header, kind)| (self.class_of(&header), kind)));
         let overlapped = BTreeSet::from_iter(trails.iter().flat_map(Trail::overlapped).cloned());
         let (mut rulings, mut generalised, mut spoiled) = (Vec::new(), BTreeSet::new(), Vec::new());
-        for Trail { header, meant, suspended, seen, harmed } in trails {
+        for Trail { header, meant, suspended, strays, seen, harmed } in trails {
+            if !(strays.is_empty() || meant.is_empty() && suspended.is_empty()) {
+                self.strays.insert(header, strays);
+            }
             let class = self.class_of(&header);
+            let seen = seen.filter(|it| it.network.has_vrf(header.vrf));
             let Some(Sight { faults, listed, network, .. }) = seen.as_deref() else {
-                // It is too complex to follow, so it keeps what it had.
+                // It is too complex to follow, or its VRF is removed, so it keeps what it had.
                 self.current.extend(meant.into_iter().map(|(cause, Meant { all, .. })| {
                     let within = class.unwrap_or(host_of(&header)).into();
                     Accepted { cause, headers: all.to(within) }
@@ -404,7 +450,7 @@ impl<'a> Acceptances<'a> {
                 let since = meant.expected_at.unwrap_or(self.from);
                 let ruling = match overlapped.contains(&cause) {
                     true => Ruling::Lapse(overlap.clone(), since),
-                    false => Ruling::Accept(cause),
+                    false => Ruling::Accept(cause, meant.is_provisional),
                 };
                 (!alike.ranges().is_empty()).then(|| (ruling, candidate(meant, alike)))
             };
@@ -426,7 +472,8 @@ impl<'a> Acceptances<'a> {
                     continue;
                 }
                 let within = class.unwrap_or_else(|| listed_range(&header, fault)).into();
-                rulings.push((Ruling::Accept(fault.cause.clone()), candidate(meant, within)));
+                let ruling = Ruling::Accept(fault.cause.clone(), meant.is_provisional);
+                rulings.push((ruling, candidate(meant, within)));
             }
         }
         for Accepted { cause, headers } in &spoiled {
@@ -465,7 +512,12 @@ impl<'a> Acceptances<'a> {
                 return Trail::new(header);
             }
             let own = self.old.iter().filter(|(_, it)| it.hold(&header));
-            let meant = own.map(|(cause, all)| (cause.clone(), Meant::new(all.clone()))).collect();
+            let meant = own.map(|(cause, all)| {
+                let mut alike = self.old_provisional.iter().filter(|it| it.cause == *cause);
+                let is_provisional = alike.any(|it| it.headers.hold(&header));
+                (cause.clone(), Meant { is_provisional, ..Meant::new(all.clone()) })
+            });
+            let meant = meant.collect();
             // It takes those of one header only, its own if it has any, or each sweep would multiply them.
             let around = self.old_suspended.iter().filter(|it| it.headers.hold(&header));
             let nearest = around
@@ -475,7 +527,12 @@ impl<'a> Acceptances<'a> {
             let own = around.filter(|it| Some(it.header) == nearest);
             let suspended =
                 own.map(|it| (it.overlap.clone(), Meant::new(it.headers.clone().into()))).collect();
-            let mut trail = Trail { meant, suspended, ..Trail::new(header) };
+            // A step may have cut its class in two.
+            let (first, last) = (Header::to(header.vrf, header.family, 0), header);
+            let mut alike = self.old_strays.range(first..=last).rev().take(LEAST_CLASSES);
+            let alike = alike.find(|it| replay.classes.of(it.0) == replay.classes.of(&header));
+            let strays = alike.map(|it| it.1.clone()).unwrap_or_default();
+            let mut trail = Trail { meant, suspended, strays, ..Trail::new(header) };
             if trail.is_followed() {
                 trail.catch_up(replay.look(&header));
             }
@@ -636,7 +693,10 @@ impl Replay {
         let is_delivered =
             self.oracle.ends_from(header, &switches).iter().any(|it| it.1 == End::Delivered);
         let network = self.oracle.network().clone();
-        Some(Arc::new(Sight { faults, listed, findings, is_delivered, network }))
+        let has_several = faults.iter().filter(|it| it.witness.kind == Kind::BlackHole).count() > 1;
+        let senders = has_several
+            .then(|| self.engine.senders_by_cause(header, MOST_CAUSES).unwrap_or_default());
+        Some(Arc::new(Sight { faults, listed, findings, senders, is_delivered, network }))
     }
 }
 
@@ -659,6 +719,27 @@ fn header_in(set: &Headers, range: KeyRange) -> Option<Header> {
         }
     }
     None
+}
+
+/// The first and the last header of a match, each as like another as it can be.
+pub(super) fn corners(matching: &Match, like: &Header) -> impl Iterator<Item = Header> {
+    let nearest =
+        |own: Option<Masked>, address| own.map_or(address, |it| it.bits | address & !it.mask);
+    let corner = |end: fn(Interval) -> u16| {
+        let ends = zip(matching.intervals(), Match::ANY.intervals());
+        let mut ends = ends.map(|(own, any)| (own != any).then(|| end(own)));
+        let mut next = |otherwise: u16| ends.next().flatten().unwrap_or(otherwise);
+        Header {
+            dst: nearest(matching.dst, like.dst),
+            src: nearest(matching.src, like.src),
+            proto: next(like.proto.into()) as u8,
+            sport: next(like.sport),
+            dport: next(like.dport),
+            dscp: next(like.dscp.into()) as u8,
+            ..*like
+        }
+    };
+    [corner(|it| it.first), corner(|it| it.last)].into_iter().filter(|it| matching.holds(it))
 }
 
 /// The destinations that the engine says fare like the header's.

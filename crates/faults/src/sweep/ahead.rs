@@ -9,6 +9,7 @@ use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{Network, Op, Position, Scope, SwitchId};
 
 use super::claims::ClaimsReader;
+use super::deliveries::Said;
 use super::moves::{Survey, Switches};
 use super::owing::{Account, Occasion};
 use super::ranges::union;
@@ -36,6 +37,7 @@ pub(crate) fn debts_ahead(
             step,
             expects: &expects,
             is_a_retraction: retractions.contains(position),
+            said: &Said::nothing(),
             may_have_lost: sweep.verdicts.may_have_lost(*position),
             witness: sweep.verdicts.loss_at(*position),
             network: &switches.network,
@@ -45,7 +47,7 @@ pub(crate) fn debts_ahead(
         switches.declare(step);
     }
     let asked = account.claims_to_read([], &Scope::default());
-    account.settle(&Scope::default(), &claimed_in(asked, ledger, sweep.at)?, &Scope::everything());
+    account.check_conditions(&claimed_in(asked, ledger, sweep.at)?);
     Ok(Debts::only(account.close(), sweep.at, &switches.network))
 }
 

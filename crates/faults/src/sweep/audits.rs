@@ -39,7 +39,11 @@ pub(super) struct Agenda<'a> {
     pub scope: &'a Scope,
     pub claims: &'a Claims,
     pub owed: &'a [Owed],
+    /// Headers that did work, and that their own switch now denies.
+    pub fenced: &'a [Headers],
     pub gains: &'a [Gain],
+    /// What each harmful step moved, oldest first.
+    pub harmed: &'a [Scope],
     pub watches: &'a [Scope],
     pub waivers: &'a [Expect],
     pub accepted: &'a [Accepted],
@@ -55,6 +59,7 @@ pub(super) struct Findings {
     /// were expected, since their steps will be gone when their waivers end.
     pub waived: Vec<Fault>,
     pub watched: Vec<Vec<Fault>>,
+    pub grown: Vec<Fault>,
     pub too_complex: BTreeSet<String>,
     /// The indices of the debts whose packets are all delivered or denied, after all.
     pub harmless: BTreeSet<usize>,
@@ -121,6 +126,7 @@ impl Auditor<'_> {
             self.report(debts, &plain, listing.unexcused);
         }
         self.list_fragile(&rest, &mut causes);
+        self.list_growth(&rest, &causes);
         let found =
             causes.into_iter().map(|fault| Found { fault, origin: Origin::Cause, is_mild: false });
         self.findings.found.extend(found);
@@ -194,7 +200,8 @@ impl Auditor<'_> {
             let is_plain = |it: &Fault| plain.iter().any(|own| own.cause == it.cause);
             let nearness = |it: &&Fault| (is_plain(it), last_switch(it) == switch);
             let mut fault = alike.iter().rev().max_by_key(nearness).expect("it has one").clone();
-            if !is_plain(&fault) {
+            let is_diverted = self.agenda.claims.diverted.holds(Key::of(&self.header_of(&fault)));
+            if !is_plain(&fault) && !is_diverted {
                 fault.cause = format!("{} {LOST}", switch.map_or("the network", Name::as_str));
                 (fault.witness.addresses, fault.prefixes) = Default::default();
             }
@@ -249,8 +256,25 @@ impl Auditor<'_> {
             let (vrf, known) = (&fault.witness.header.vrf, shown.len());
             shown.extend(fault.witness.addresses.iter().map(|it| (vrf.clone(), it.clone())));
             if shown.len() > known {
-                self.findings.found.push(Found { fault, origin: Origin::Cause, is_mild: true });
+                let is_mild = !self.agenda.fenced.iter().any(|it| it.hold(&self.header_of(&fault)));
+                self.findings.found.push(Found { fault, origin: Origin::Cause, is_mild });
             }
+        }
+    }
+
+    /// A cause's list that is cut short doesn't show what it has gained, so the steps' own are audited.
+    fn list_growth(&mut self, rest: &Scope, causes: &[Fault]) {
+        let wide = BTreeSet::from_iter(
+            causes.iter().filter(|it| it.prefixes.is_some()).map(|it| &it.cause),
+        );
+        if wide.is_empty() {
+            return;
+        }
+        let (older, newest) =
+            self.agenda.harmed.split_at(self.agenda.harmed.len().saturating_sub(MOST_GAINS));
+        for scope in newest.iter().chain([&union(older)]) {
+            let faults = self.list(&intersection(scope, rest)).unexcused.into_iter();
+            self.findings.grown.extend(faults.filter(|it| wide.contains(&it.cause)));
         }
     }
 

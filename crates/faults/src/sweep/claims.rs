@@ -136,6 +136,10 @@ pub(super) struct Claims {
     pub fragile: Scope,
     /// The same for filters that relay.
     pub fragile_matches: Vec<MatchExcept>,
+    /// All that is claimed under a filter that diverts.
+    pub diverted: Scope,
+    /// What some switch's route denies.
+    pub denied: Scope,
     /// What each switch gives to an unmodelled route, and so may only seem to deliver.
     pub unmodelled: BTreeMap<SwitchId, Scope>,
     /// The destinations of all rules that rewrite.
@@ -169,6 +173,7 @@ struct Parts {
     claimed: Vec<(KeyRange, Prefix)>,
     relayed: Vec<(KeyRange, Prefix)>,
     unmodelled: Vec<KeyRange>,
+    denied: Vec<KeyRange>,
 }
 
 impl RuleReader for ClaimsReader {
@@ -211,10 +216,12 @@ impl ClaimsReader {
 
     pub fn finish(self) -> Claims {
         let ClaimsReader { network, scope, local, rewritten, switches } = self;
-        let (mut claims, mut fragile) = (Claims::default(), Vec::new());
+        let (mut claims, [mut fragile, mut all_diverted, mut all_denied]) =
+            (Claims::default(), <[Vec<KeyRange>; 3]>::default());
         for (id, Reading { tables, longest, mut parts }) in switches {
             longest.finish(|part, it| parts.add(part, it));
-            let Parts { claimed, relayed, unmodelled } = parts;
+            let Parts { claimed, relayed, unmodelled, denied } = parts;
+            all_denied.extend(denied);
             claims.unmodelled.insert(id, unmodelled.into_iter().collect());
             let view = View { network: &network, id, tables: &tables };
             let filters = tables.filters.values();
@@ -228,7 +235,9 @@ impl ClaimsReader {
             let diverted = claimed
                 .iter()
                 .flat_map(|&(range, route)| diverted.within(range).map(move |it| (it, route)));
-            for (part, route) in diverted.chain(relayed) {
+            let diverted = Vec::from_iter(diverted);
+            all_diverted.extend(diverted.iter().map(|it| it.0));
+            for (part, route) in diverted.into_iter().chain(relayed) {
                 fragile.extend(undeclared((&local, &network), (id, route), part, |_| true));
             }
             let claimed = claimed.iter().map(|&(part, _)| part).collect();
@@ -241,7 +250,8 @@ impl ClaimsReader {
         claims.cuts = ranges.flat_map(|it| [Some(it.first), it.last.next()]).flatten().collect();
         let fragile = intersection(&fragile.into_iter().collect(), &scope);
         let rewritten = intersection(&rewritten.into_iter().collect(), &scope);
-        Claims { fragile, rewritten, local, ..claims }
+        let [diverted, denied] = [all_diverted, all_denied].map(Scope::from_iter);
+        Claims { fragile, diverted, denied, rewritten, local, ..claims }
     }
 }
 
@@ -251,6 +261,7 @@ impl Parts {
             Handling::Claims => self.claimed.push((part, route)),
             Handling::Relays => self.relayed.push((part, route)),
             Handling::Unmodelled => self.unmodelled.push(part),
+            Handling::Denies => self.denied.push(part),
             _ => {}
         }
     }

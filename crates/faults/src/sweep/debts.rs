@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ranges::{as_prefixes, destinations, difference, intersection, prefixes, union};
 use super::restored::SinceRestore;
+use super::unseen::Unseen;
 
 /// All that a sweep needs to know of the steps before it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,13 +31,21 @@ pub struct Debts {
     /// What is or has been owed, and may have been paid only by a change that isn't installed.
     #[serde(with = "as_prefixes")]
     pub(crate) repaid: Scope,
+    /// By switch, what it gave up with an `expect`, by a change that may not be installed.
+    pub(crate) given_up: BTreeMap<Name, Scope>,
+    /// Every shard has all of them.
+    pub(crate) unseen: Vec<Unseen>,
     /// By switch, what it claimed until an unmodelled route took over.
     pub(super) hidden: BTreeMap<Name, Vec<Part>>,
     /// By switch, what it didn't claim until then, and no switch has rerouted since.
     pub(super) unused: BTreeMap<Name, Vec<Part>>,
     pub(super) accepted: Vec<Accepted>,
+    /// Those of them that took over while their destinations were down, and hold until those are back.
+    pub(super) provisional: Vec<Accepted>,
     pub(super) suspended: Vec<Suspended>,
     pub(super) lapsed: Vec<Lapsed>,
+    /// For headers with an acceptance, the digests of the losses that nobody expected.
+    pub(super) strays: Vec<(Header, BTreeSet<u64>)>,
     /// Holds every destination that has a loss which counts, and isn't accepted.
     #[serde(with = "as_prefixes")]
     pub(super) losing: Scope,
@@ -56,7 +65,7 @@ pub struct Debts {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Owed {
     pub since: Moment,
-    /// The switch that claimed them last, if that is known.
+    /// The switch that claimed them last. With none, each of these headers is known to have been delivered.
     pub switch: Option<Name>,
     pub demand: Demand,
     /// It isn't due while any of these lasts.
@@ -167,6 +176,19 @@ impl Owed {
         self.parts.iter().map(Part::range).collect()
     }
 
+    pub fn headers(&self) -> Headers {
+        let fields = if let Demand::Delivery(fields) = self.demand { fields } else { Match::ANY };
+        Headers::new(fields, self.scope())
+    }
+
+    /// Its part in a scope, if it has one.
+    pub fn within(&self, scope: &Scope) -> Option<Self> {
+        let parts = self.parts.iter().flat_map(|it| {
+            scope.within(it.range()).flat_map(prefixes).map(|(vrf, dst)| Part { vrf, dst, ..*it })
+        });
+        Some(Self { parts: parts.collect(), ..self.clone() }).filter(|it| !it.parts.is_empty())
+    }
+
     pub fn is_inherited(&self) -> bool {
         is_inherited(self.is_adopted, &self.since)
     }
@@ -178,6 +200,13 @@ impl Owed {
 
     fn holds(&self, header: &Header) -> bool {
         self.parts.iter().any(|part| part.range().holds(Key::of(header)))
+    }
+}
+
+impl Accepted {
+    /// The same for a part of its destinations.
+    pub fn cut(&self, part_of: impl Fn(&Scope) -> Scope) -> Self {
+        Self { cause: self.cause.clone(), headers: self.headers.to(part_of(&self.headers.within)) }
     }
 }
 
@@ -335,13 +364,15 @@ impl Debts {
 
     /// Takes over what a log owed that was given up. It knew what became of the backup's debts, so
     /// those go. Restored tables may still claim what it lost, so each sweep until the resyncs needs this.
-    pub(crate) fn adopt_owed(&mut self, lost: &Debts, network: &Network) {
+    /// If it parted at a `fork` before the backup was made, this log knows better what became of those.
+    pub(crate) fn adopt_owed(&mut self, lost: &Debts, fork: Option<Position>, network: &Network) {
         let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
-        self.owed.retain(|it| it.is_adopted || it.since.unix_ms > lost.swept_ms);
+        self.owed.retain(|it| it.is_adopted || fork.is_some() || it.since.unix_ms > lost.swept_ms);
         // The backup's last steps may have been dated only now, so what they retired gives way.
         let is_newer = |it: &mut Owed| it.is_adopted || it.was_due(self.since_restore.as_ref());
         let newer = Vec::from_iter(self.owed.extract_if(.., is_newer));
-        for mut owed in lost.owed.iter().cloned() {
+        let is_its_own = |it: &&Owed| it.is_inherited() || Some(it.since.position) > fork;
+        for mut owed in lost.owed.iter().filter(is_its_own).cloned() {
             let renumbered = |part: &Part| Some(Part { vrf: own_id(part.vrf)?, ..*part });
             owed.parts = owed.parts.iter().filter_map(renumbered).collect();
             self.owed.push(Owed { is_adopted: true, ..owed });
@@ -354,7 +385,7 @@ impl Debts {
     /// The same, with what it had accepted. If the switches have yet to send their tables again, call
     /// it once more after that.
     pub fn adopt(&mut self, lost: Debts, network: &Network, is_resynced: bool) {
-        self.adopt_owed(&lost, network);
+        self.adopt_owed(&lost, None, network);
         let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
         if lost.swept_ms > self.adopted_ms {
             (self.adopted_ms, self.outdated) = (lost.swept_ms, self.accepted.clone());
@@ -364,10 +395,6 @@ impl Debts {
             for Accepted { headers, .. } in &mut self.outdated {
                 headers.within = difference(&headers.within, &newer);
             }
-        }
-        for Accepted { cause, headers } in self.outdated.extract_if(.., |_| is_resynced) {
-            let own = self.accepted.iter_mut().filter(|it| it.cause == cause);
-            own.for_each(|it| it.headers.within = difference(&it.headers.within, &headers.within));
         }
         let own_header = |it: Header| Some(Header { vrf: own_id(it.vrf)?, ..it });
         let own_scope = |scope: Scope| {
@@ -380,9 +407,28 @@ impl Debts {
             except,
         };
         if lost.swept_ms == self.adopted_ms {
+            // What both have accepted isn't outdated.
+            for Accepted { cause, headers } in &lost.accepted {
+                let Headers { matching, within, except } = own_headers(headers.clone());
+                let own = self
+                    .outdated
+                    .iter_mut()
+                    .filter(|it| it.cause == *cause)
+                    .map(|it| &mut it.headers);
+                let alike = own.filter(|it| it.matching == matching && it.except == except);
+                alike.for_each(|it| it.within = difference(&it.within, &within));
+            }
+        }
+        if is_resynced {
+            self.end_outdated();
+        }
+        if lost.swept_ms == self.adopted_ms {
             let accepted = lost.accepted.into_iter();
             self.accepted
                 .extend(accepted.map(|it| Accepted { headers: own_headers(it.headers), ..it }));
+            let provisional = lost.provisional.into_iter();
+            self.provisional
+                .extend(provisional.map(|it| Accepted { headers: own_headers(it.headers), ..it }));
             let renumbered = |it: Suspended| {
                 Some(Suspended {
                     header: own_header(it.header)?,
@@ -397,6 +443,68 @@ impl Debts {
             self.denied.extend(lost.denied.into_iter().map(own_headers));
         }
         self.accepted = tidy(self.accepted.drain(..));
+    }
+
+    /// A lost log's record without its acceptances of these root causes.
+    pub(crate) fn less_acceptances(&self, causes: &BTreeSet<&str>) -> Self {
+        let mut own = self.clone();
+        own.accepted.retain(|it| !causes.contains(it.cause.as_str()));
+        // It may itself have been given up before its resyncs.
+        own.end_outdated();
+        own
+    }
+
+    fn end_outdated(&mut self) {
+        for Accepted { cause, headers } in self.outdated.drain(..) {
+            let own = self.accepted.iter_mut().filter(|it| it.cause == cause);
+            own.for_each(|it| it.headers.within = difference(&it.headers.within, &headers.within));
+        }
+    }
+
+    /// Once an acceptance of the backup has ended, a later one of the same fault is this log's own.
+    pub(crate) fn trim_outdated(&mut self) {
+        self.outdated.retain(|it| !it.headers.within.ranges().is_empty());
+        for Accepted { cause, headers } in &mut self.outdated {
+            let own = self.accepted.iter().filter(|it| it.cause == *cause);
+            headers.within =
+                intersection(&headers.within, &union(own.map(|it| &it.headers.within)));
+        }
+    }
+
+    /// Whether a sweep has read this step, and it is neither the backup's nor a first resync.
+    pub(crate) fn is_a_change_since_the_restore(&self, step: Position) -> bool {
+        let is_new =
+            |it: &SinceRestore| it.kept_through < step && !it.first_resyncs.contains(&step);
+        step <= self.swept && self.since_restore.as_ref().is_some_and(is_new)
+    }
+
+    pub(crate) fn is_a_first_resync(&self, step: Position) -> bool {
+        self.since_restore.as_ref().is_some_and(|it| it.first_resyncs.contains(&step))
+    }
+
+    pub(crate) fn follows_a_restore(&self) -> bool {
+        self.since_restore.is_some()
+    }
+
+    /// Just what it accepts and isn't outdated, if this is the newest record that it has adopted.
+    pub(crate) fn adopted_acceptances(&self, lost: &Debts) -> Option<Self> {
+        let accepted = || self.less_acceptances(&BTreeSet::new()).accepted;
+        (lost.swept_ms == self.adopted_ms).then(|| Self { accepted: accepted(), ..Self::default() })
+    }
+
+    pub(crate) fn take_acceptances(&mut self, other: &Debts, of_cause: impl Fn(&str) -> bool) {
+        self.accepted.extend(other.accepted.iter().filter(|it| of_cause(&it.cause)).cloned());
+    }
+
+    pub(crate) fn swept_ms(&self) -> u64 {
+        self.swept_ms
+    }
+
+    /// What is owed and not retired, with the name of its VRF.
+    pub(crate) fn due(&self) -> impl Iterator<Item = (&Name, Prefix, &Moment)> {
+        let due = self.owed.iter().filter(|it| it.retired_by.is_empty());
+        let parts = due.flat_map(|it| it.parts.iter().map(move |part| (part, &it.since)));
+        parts.filter_map(|(part, since)| Some((self.vrfs.get(part.vrf.index())?, part.dst, since)))
     }
 
     /// Whether the fault was expected for this header.
@@ -439,11 +547,17 @@ impl Debts {
             self.unused.entry(switch).or_default().extend(parts);
         }
         self.accepted = tidy(self.accepted.drain(..).chain(other.accepted));
+        self.provisional.extend(other.provisional);
         self.suspended.extend(other.suspended);
         self.lapsed.extend(other.lapsed);
+        self.strays.extend(other.strays);
         self.since_restore.iter_mut().zip(other.since_restore).for_each(|(own, it)| own.merge(it));
         self.losing = union([&self.losing, &other.losing]);
         self.repaid = union([&self.repaid, &other.repaid]);
+        for (switch, scope) in other.given_up {
+            let own = self.given_up.entry(switch).or_default();
+            *own = union([&*own, &scope]);
+        }
         self.denied.extend(other.denied);
     }
 }

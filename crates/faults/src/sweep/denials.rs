@@ -37,7 +37,7 @@ struct Denial {
     position: Position,
     switch: SwitchId,
     headers: Headers,
-    /// It gave them up, perhaps to another that denies them.
+    /// Its route denies them.
     has_left: bool,
 }
 
@@ -66,7 +66,10 @@ impl Denials {
         };
         let claims = |route: Option<Route>| route.is_some_and(|it| it.handling == Handling::Claims);
         // A route that still claims them may have taken a port with another ACL.
-        for it in moves.routes.iter().filter(|it| claims(it.before)) {
+        let keeps = |route: Option<Route>| {
+            route.is_some_and(|it| matches!(it.handling, Handling::Claims | Handling::Denies))
+        };
+        for it in moves.routes.iter().filter(|it| claims(it.before) && keeps(it.after)) {
             note(it.switch, Match::ANY, it.range.into(), !claims(it.after));
         }
         for it in &moves.filters {
@@ -84,6 +87,8 @@ impl Denials {
         (claims, claimed): (&Claims, &Scope),
         gained: &RangeMap<Arc<Moment>>,
     ) -> Result<Vec<Headers>, Unsupplied> {
+        // A route that denies hides a loss as a filter does.
+        let claimed = &union([claimed, &claims.denied]);
         for denial in &mut self.new {
             denial.headers.within = intersection(&denial.still_claimed(claims, gained), claimed);
         }

@@ -14,12 +14,14 @@
 //! | `shard` | the order of work for one shard |
 //! | `claims`, `hidden` | which destinations a switch has as its own, or had before an unmodelled route |
 //! | `moves` | what each step did on its own switches |
+//! | `deliveries` | what of that was delivered, by the engine's word |
 //! | `owing`, `payment` | what that leaves owed, and what retires or pays it |
 //! | `ahead`, `restored` | what is owed before a sweep has said so, and retired since a restore |
 //! | `denials` | which losses go on counting behind a deny |
 //! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
 //! | `lapses` | which of many are expected again after an overlap |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
+//! | `unseen` | which switches their sources have lost sight of |
 //! | `lookback` | which destinations were broken before |
 //! | `supply`, `ranges` | reading tables and steps; sets of destinations |
 
@@ -29,6 +31,7 @@ mod audits;
 mod claims;
 mod classes;
 mod debts;
+mod deliveries;
 mod denials;
 mod hidden;
 mod lapses;
@@ -43,6 +46,7 @@ mod shard;
 mod stand_in;
 mod supply;
 mod trail;
+mod unseen;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
@@ -65,6 +69,7 @@ pub(crate) use self::ranges::{intersection, union};
 pub use self::stand_in::faults_if_wanted;
 use self::supply::{FromLedger, Source};
 pub use self::supply::{Snapshot, Supplier, Unsupplied};
+pub(crate) use self::unseen::Unseen;
 use crate::stored;
 
 /// Follows a switch's name in the cause of a loss that no plain audit lists.
@@ -116,7 +121,13 @@ struct Granted {
 struct Verdicts {
     /// The steps that brought a black hole, or may have.
     losing: Vec<Position>,
+    /// Those that brought a loop.
+    #[serde(default)]
+    looping: Vec<Position>,
     witnesses: VecDeque<Witnessed>,
+    /// There were more.
+    #[serde(default)]
+    is_cut_short: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -143,6 +154,12 @@ pub struct Swept {
     pub too_complex: Vec<String>,
     /// Retention has dropped steps that no sweep had read. What they lost everywhere is unknown.
     pub has_gap: bool,
+    /// The steps lost too much to work out what of it had been delivered.
+    #[serde(default)]
+    pub is_unsure: bool,
+    /// The faults within the steps' own destinations, for root causes whose lists are cut short.
+    #[serde(default)]
+    pub grown: Vec<Fault>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -320,15 +337,24 @@ impl Verdicts {
         self.losing.binary_search(&position).is_ok()
     }
 
+    fn is_harmful(&self, position: Position) -> bool {
+        self.may_have_lost(position) || self.looping.binary_search(&position).is_ok()
+    }
+
     /// A step's first witness for the loss of a header that was delivered.
     fn loss_at(&self, position: Position) -> Option<&Witnessed> {
+        self.shown_at(position).find(|it| it.lost.is_some())
+    }
+
+    fn shown_at(&self, position: Position) -> impl Iterator<Item = &Witnessed> {
         let own =
             self.witnesses.range(self.witnesses.partition_point(|it| it.position < position)..);
-        own.take_while(|it| it.position == position).find(|it| it.lost.is_some())
+        own.take_while(move |it| it.position == position)
     }
 
     fn note(&mut self, position: Position, judgement: &Judgement, network: &Network) {
         let mut all = judgement.violations.iter().chain(&judgement.suspected);
+        self.looping.extend(all.clone().any(|it| it.kind == Kind::Loop).then_some(position));
         if judgement.doubt == Some(Reason::TooComplex) || all.any(|it| it.kind == Kind::BlackHole) {
             self.losing.push(position);
         }
@@ -347,6 +373,7 @@ impl Verdicts {
             });
             if self.witnesses.len() > MOST_WITNESSES {
                 self.witnesses.pop_front();
+                self.is_cut_short = true;
             }
         }
     }
@@ -362,7 +389,19 @@ impl Swept {
         });
         let mut whole: Swept = parts.next().ok_or("no shard has answered")??;
         for part in parts {
-            let Swept { debts, found, standing, watched, broken, too_complex, .. } = part?;
+            let Swept {
+                debts,
+                found,
+                standing,
+                watched,
+                broken,
+                too_complex,
+                is_unsure,
+                grown,
+                ..
+            } = part?;
+            whole.is_unsure |= is_unsure;
+            whole.grown.extend(grown);
             whole.debts.merge(debts);
             whole.found.extend(found);
             whole.standing.extend(standing);

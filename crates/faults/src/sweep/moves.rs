@@ -10,8 +10,8 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use hopcheck_engine::RuleReader;
 use hopcheck_model::{
-    Action, Edit, Filter, KeyRange, LocalPrefixes, Name, Network, Op, Port, PortSet, Prefix, Scope,
-    Step, SwitchId, Tables, Unmodelled,
+    Action, Edit, Filter, KeyRange, LocalPrefixes, Match, Name, Network, Op, Port, PortSet, Prefix,
+    Scope, Step, SwitchId, Tables, Unmodelled,
 };
 use xxhash_rust::xxh3::Xxh3;
 
@@ -24,6 +24,7 @@ pub(super) struct Route {
     pub prefix: Prefix,
     pub handling: Handling,
     pub has_ports: bool,
+    pub rewrites: bool,
     /// Of its action and its live ports.
     pub digest: u64,
 }
@@ -57,6 +58,21 @@ pub(super) struct FilterMove {
 pub(super) struct Moves {
     pub routes: Vec<RouteMove>,
     pub filters: Vec<FilterMove>,
+}
+
+impl Moves {
+    /// Of the filters, on both sides.
+    pub fn matches(&self) -> impl Iterator<Item = &Match> {
+        self.filters
+            .iter()
+            .flat_map(|it| it.before.iter().chain(&it.after))
+            .map(|it| &it.0.matching)
+    }
+
+    pub fn destinations(&self, network: &Network) -> Scope {
+        let filtered = self.matches().flat_map(|it| destinations(it, network).ranges().to_vec());
+        self.routes.iter().map(|it| it.range).chain(filtered).collect()
+    }
 }
 
 /// Which of a switch's rules the steps can have to do with.
@@ -358,9 +374,11 @@ impl Switches {
             for (&(vrf, prefix), action) in around.into_iter().chain(inside) {
                 let (handling, digest) =
                     (view.route((vrf, prefix), action), self.digest(view, action));
+                let (has_ports, rewrites) =
+                    (view.ports(action).is_some(), matches!(action, Action::Rewrite(_)));
                 longest.push(
                     KeyRange::of(vrf, prefix),
-                    Route { prefix, handling, has_ports: view.ports(action).is_some(), digest },
+                    Route { prefix, handling, has_ports, rewrites, digest },
                     &mut take,
                 );
             }

@@ -31,10 +31,10 @@ pub(super) async fn exclude(
     (window, from): (&Window, Position),
     candidates: &mut [Candidate],
 ) -> Result<(), Unsupplied> {
-    let mut onsets = BTreeMap::<Position, BTreeMap<String, Vec<usize>>>::new();
+    let mut onsets = BTreeMap::<(Position, bool), BTreeMap<String, Vec<usize>>>::new();
     for (index, candidate) in candidates.iter_mut().enumerate() {
-        for Onset { position, cause } in candidate.onsets.drain(..) {
-            onsets.entry(position).or_default().entry(cause).or_default().push(index);
+        for Onset { position, cause, was_latent } in candidate.onsets.drain(..) {
+            onsets.entry((position, was_latent)).or_default().entry(cause).or_default().push(index);
         }
     }
     if onsets.is_empty() {
@@ -43,9 +43,12 @@ pub(super) async fn exclude(
     let scope = scope_of(candidates, onsets.values().flat_map(|it| it.values().flatten()));
     let (mut engine, mut visits) = (source.engine(scope, from, window).await?, MOST_VISITS);
     for placed in window.steps() {
-        if let Some(causes) = onsets.remove(&placed.position) {
+        for was_latent in [false, true] {
+            let Some(causes) = onsets.remove(&(placed.position, was_latent)) else { continue };
             let scope = scope_of(candidates, causes.values().flatten());
-            stand_in::want_all(&mut engine, &scope);
+            if !was_latent {
+                stand_in::want_all(&mut engine, &scope);
+            }
             for fault in engine.audit_within(&scope).faults {
                 if let Some(indices) = causes.get(&fault.cause) {
                     take_out(&mut engine, &fault, (candidates, indices), &mut visits);

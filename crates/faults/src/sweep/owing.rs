@@ -1,22 +1,24 @@
 //! Keeps account of what is owed, from one step to the next.
 //!
-//! A switch that stops claiming an address owes it, unless its change expected that. The last such
-//! event decides, and whatever some switch claims at the end is paid. So no step needs to know what
-//! other switches claim, and the result doesn't depend on when sweeps are made.
+//! A step that ends the delivery of an address owes it, unless it expected that. The last such event
+//! decides, and whatever is delivered at the end is paid. The engine says both, so the result doesn't
+//! depend on when sweeps are made.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hopcheck_engine::Engine;
 use hopcheck_model::{
     Expect, Filter, Header, Interval, KeyRange, Kind, Local, LocalPrefixes, Match, Moment, Name,
     Network, Prefix, Scope, Step, SwitchId, VrfId,
 };
 
 use super::Witnessed;
-use super::claims::{Handling, undeclared};
+use super::claims::{Claims, Handling, undeclared};
 use super::debts::{
     Debts, Demand, Headers, Names, Owed, Part, Retirement, fields_of, is_inherited, step_of,
 };
+use super::deliveries::{MOST_VISITS, Said};
 use super::hidden::{Hidden, is_unmodelled};
 use super::moves::{FilterMove, Moves, RouteMove, leads_on};
 use super::ranges::{
@@ -55,7 +57,8 @@ pub(super) struct Occasion<'a> {
     pub expects: &'a [Expect],
     /// It takes back a change that was never installed, so it loses only what was lost before that.
     pub is_a_retraction: bool,
-    /// What its verdict says of black holes.
+    pub said: &'a Said,
+    /// What its verdict says of black holes. That counts only where the engine can't say more.
     pub may_have_lost: bool,
     pub witness: Option<&'a Witnessed>,
     /// After it.
@@ -70,6 +73,7 @@ pub(super) struct Account {
     /// What a lost log owed. A resync that shows the same loss is no news.
     inherited: BTreeMap<Demand, Scope>,
     repaid: Scope,
+    given_up: BTreeMap<Name, RangeMap<()>>,
     pub since_restore: Option<SinceRestore>,
     pub hidden: Hidden,
 }
@@ -84,6 +88,10 @@ impl Account {
             repaid: intersection(&debts.repaid, scope),
             ..Self::default()
         };
+        for (switch, all) in &debts.given_up {
+            let own = account.given_up.entry(switch.clone()).or_default();
+            intersection(all, scope).ranges().iter().for_each(|&it| own.insert(it, ()));
+        }
         for owed @ Owed { since, switch, demand, retired_by, is_adopted, parts } in &debts.owed {
             if notes.is_some() && owed.is_inherited() && owed.was_due(notes) {
                 let known = account.inherited.entry(demand.clone()).or_default();
@@ -116,7 +124,7 @@ impl Account {
         for (switch, withdrawals) in &notes.withdrawals {
             for Withdrawal { length, expected } in withdrawals {
                 let retirement = Retirement { switch: switch.clone(), length: *length };
-                self.retire(&inherited(expected), &retirement, is_older);
+                self.retire(&inherited(expected), (&retirement, false), is_older);
             }
         }
         for Headers { matching, within, .. } in notes.given_up.iter().map(inherited) {
@@ -159,14 +167,17 @@ impl Account {
     }
 
     pub fn owed_or_repaid(&self, range: KeyRange) -> Scope {
-        let debts = self.debts.values().flat_map(|it| it.within(range));
-        let due = debts.filter(|(_, debt)| debt.retired_by.is_empty()).map(|(part, _)| part);
-        due.chain(self.repaid.within(range)).collect()
+        self.due(range).chain(self.repaid.within(range)).collect()
+    }
+
+    pub fn due(&self, range: KeyRange) -> impl Iterator<Item = KeyRange> {
+        let debts = self.debts.values().flat_map(move |it| it.within(range));
+        debts.filter(|(_, debt)| debt.retired_by.is_empty()).map(|(part, _)| part)
     }
 
     fn owe(&mut self, demand: &Demand, range: KeyRange, debt: &Debt) {
         if *demand == WHOLE {
-            self.forget(range, |_| true);
+            self.forget(range, is_a_delivery);
         }
         self.debts.entry(demand.clone()).or_default().insert(range, debt.clone());
     }
@@ -200,8 +211,8 @@ impl Account {
             self.withdraw(occasion, &expected, route);
             self.follow_loopbacks(occasion, &expected.whole, route);
         }
-        let is_a_first_resync =
-            self.notes(occasion).is_some_and(|it| it.note_resyncs(occasion.step));
+        self.follow_given_up(occasion, &expected.whole, &routes);
+        let is_a_first_resync = self.notes(occasion).is_some_and(|it| it.note_resyncs(occasion));
         if is_a_first_resync
             && (occasion.may_have_lost || routes.iter().any(|it| occasion.loses(it)))
         {
@@ -212,7 +223,9 @@ impl Account {
         let lost_before = occasion.is_a_retraction.then(|| {
             let witnessed = occasion.witness.map(|it| host_of(&it.header));
             let filtered = (!moves.filters.is_empty()).then_some(KeyRange::ALL);
-            let ranges = routes.iter().map(|it| it.range).chain(witnessed).chain(filtered);
+            let lost = occasion.said.lost.found.values().flat_map(Scope::ranges).copied();
+            let ranges =
+                routes.iter().map(|it| it.range).chain(witnessed).chain(filtered).chain(lost);
             union(&Vec::from_iter(ranges.map(|it| self.owed_or_repaid(it))))
         });
         let news = |demand: &Demand, range: KeyRange| {
@@ -224,7 +237,9 @@ impl Account {
         };
         // A switch that gives an address up on purpose doesn't speak for another that loses it.
         let given_up = routes.iter().filter(|it| occasion.loses(it)).flat_map(|it| {
-            news(&WHOLE, it.range).into_iter().map(|range| RouteMove { range, ..*it })
+            let all =
+                self.delivered_before(occasion, it).into_iter().flat_map(|it| news(&WHOLE, it));
+            all.map(|range| RouteMove { range, ..*it })
         });
         let (unmodelled, given_up): (Vec<_>, Vec<_>) =
             given_up.partition(|it| is_unmodelled(it.before));
@@ -233,13 +248,115 @@ impl Account {
         unmodelled.iter().for_each(|it| self.lose_unmodelled(occasion, &expected.whole, it));
         routes.iter().for_each(|it| self.hidden.handle_move(it));
         moves.filters.iter().for_each(|it| self.lose_filter(occasion, it, news));
-        if let Some(witness) = occasion.witness {
+        let told = Scope::from_iter(
+            routes.iter().filter(|it| is_unmodelled(it.before)).chain(&given_up).map(|it| it.range),
+        );
+        for (&fields, lost) in &occasion.said.lost.found {
+            let ranges = lost.ranges().iter().flat_map(|&it| news(&demand_of(&fields), it));
+            self.lose(occasion, moves, Headers::new(fields, difference(&ranges.collect(), &told)));
+        }
+        let unknown = &occasion.said.lost.unknown;
+        if let Some(witness) =
+            occasion.witness.filter(|it| unknown.holds(host_of(&it.header).first))
+        {
             let host = host_of(&witness.header);
             let was_unmodelled =
                 |it: &RouteMove| it.range.covers(&host) && is_unmodelled(it.before);
             let is_news = !news(&demand_of(&only(&witness.header)), host).is_empty();
             if is_news && !routes.iter().any(was_unmodelled) {
                 self.believe(occasion, witness);
+            }
+        }
+    }
+
+    pub fn given_up(&self) -> BTreeMap<Name, Scope> {
+        self.given_up
+            .iter()
+            .map(|(switch, own)| (switch.clone(), own.iter().map(|it| it.0).collect()))
+            .collect()
+    }
+
+    /// A change that was never installed gave nothing up, so its retraction owes what isn't back.
+    fn follow_given_up(&mut self, occasion: &Occasion, expected: &Scope, routes: &[RouteMove]) {
+        let name = |switch| occasion.network.switch_name(switch);
+        // Another change of that switch may expect the same loss.
+        for change in occasion.step.changes.iter().filter(|_| !occasion.is_a_retraction) {
+            let Some(own) = self.given_up.get_mut(name(change.switch)) else { continue };
+            expected.ranges().iter().for_each(|&it| own.remove(it));
+        }
+        for moved in routes {
+            if occasion.is_a_retraction {
+                let Some((own, after)) = self.given_up.get_mut(name(moved.switch)).zip(moved.after)
+                else {
+                    continue;
+                };
+                let parts = Vec::from_iter(own.within(moved.range).map(|it| it.0));
+                own.remove(moved.range);
+                let debt = occasion.debt(Some(moved.switch), Names::only(after.prefix));
+                parts.into_iter().for_each(|it| self.owe(&WHOLE, it, &debt));
+            } else if expected.within(moved.range).next().is_some() && occasion.loses(moved) {
+                let delivered = self.delivered_before(occasion, moved).into_iter();
+                let parts = delivered
+                    .flat_map(|range| occasion.beyond_links(&RouteMove { range, ..*moved }));
+                let own = self.given_up.entry(name(moved.switch).clone()).or_default();
+                parts
+                    .filter(|_| !is_unmodelled(moved.before))
+                    .flat_map(|it| expected.within(it))
+                    .for_each(|it| own.insert(it, ()));
+            }
+        }
+    }
+
+    /// The addresses of a move that its former route got delivered, as far as [`Self::lose`] isn't told.
+    fn delivered_before(&self, occasion: &Occasion, moved: &RouteMove) -> Vec<KeyRange> {
+        let Said { idle, lost } = occasion.said;
+        if moved
+            .before
+            .is_some_and(|it| matches!(it.handling, Handling::Relays | Handling::Leaks(_)))
+        {
+            return lost.unknown.within(moved.range).collect();
+        }
+        let debts = self.debts.iter().filter(|it| is_a_delivery(it.0));
+        let others = debts.flat_map(|it| it.1.within(moved.range)).flat_map(|(range, debt)| {
+            debt.declared_over((occasion.local, occasion.network), moved.switch, range)
+        });
+        let idle = idle.get(&moved.switch).into_iter().flat_map(|it| it.within(moved.range));
+        outside(moved.range, &idle.chain(others).collect())
+    }
+
+    /// Owes headers that were delivered before the step, and that it has lost everywhere.
+    fn lose(&mut self, occasion: &Occasion, moves: &Moves, lost: Headers) {
+        let mut names = RangeMap::default();
+        for &range in lost.within.ranges() {
+            self.forget(range, |it| is_a_delivery(it) && is_within(it, &lost.matching));
+            prefixes(range)
+                .for_each(|(vrf, dst)| names.insert(KeyRange::of(vrf, dst), Names::only(dst)));
+        }
+        let filtered = moves.matches().filter_map(|it| Some((it, it.dst?.enclosing())));
+        let mut filtered = Vec::from_iter(filtered.filter(|it| it.1.length() > 0));
+        filtered.sort_by_key(|it| it.1.length());
+        for (matching, dst) in filtered {
+            let own = intersection(&lost.within, &destinations(matching, occasion.network));
+            own.ranges().iter().for_each(|&it| names.insert(it, Names::only(dst)));
+        }
+        for (moved, own) in moves.routes.iter().filter_map(|it| Some((it, names_of(it)?))) {
+            // A leak or a default route is far wider than what it delivered.
+            if own.lost.length() > 0
+                && moved.before.is_some_and(|it| !matches!(it.handling, Handling::Leaks(_)))
+            {
+                lost.within.within(moved.range).for_each(|it| names.insert(it, own));
+            }
+        }
+        let mut left = vec![lost.clone()];
+        for matching in occasion.black_holes().filter(|it| is_plain(it)) {
+            let within = intersection(&lost.within, &destinations(matching, occasion.network));
+            within.ranges().iter().for_each(|&it| self.note_given_up(occasion, *matching, it));
+            let expected = Headers::new(*matching, within);
+            left = left.into_iter().flat_map(|it| it.without(&expected)).collect();
+        }
+        for Headers { matching, within, .. } in left {
+            for (range, &names) in within.ranges().iter().flat_map(|&it| names.within(it)) {
+                self.owe(&demand_of(&matching), range, &occasion.debt(None, names));
             }
         }
     }
@@ -285,7 +402,6 @@ impl Account {
     /// owes, which may have seen another switch deliver it afterwards.
     fn give_up(&mut self, occasion: &Occasion, expected: &Scope, moved: &RouteMove) {
         moved.before.iter().for_each(|it| self.hidden.handle_loss(moved.range, it.prefix));
-        let is_a_delivery = |it: &Demand| matches!(it, Demand::Delivery(_));
         self.alter(moved.range, |demand, debt| {
             (is_a_delivery(demand) && !debt.is_adopted).then_some(None)
         });
@@ -335,19 +451,25 @@ impl Account {
             new.matching.covers(&matching)
                 && matches!(own, Some(Handling::Claims | Handling::Denies))
         });
+        let is_expected = occasion.black_holes().any(|it| it.covers(&matching));
         let is_own = *handling == Handling::Claims
-            || *handling == Handling::Relays && occasion.may_have_lost;
+            || *handling == Handling::Relays
+                && (occasion.may_have_lost || is_expected && after.is_none());
         let Some(dst) = matching.dst.filter(|_| is_own && !goes_on) else { return };
         let (demand, debt) =
             (demand_of(&matching), occasion.debt(Some(*switch), Names::only(dst.enclosing())));
-        let is_expected = occasion.black_holes().any(|it| it.covers(&matching));
         let all = destinations(&matching, occasion.network);
         for range in all.ranges().iter().flat_map(|&it| news(&demand, it)) {
             if is_expected {
                 self.forget(range, |it| is_within(it, &matching));
                 self.note_given_up(occasion, matching, range);
             } else {
-                self.owe(&demand, range, &debt);
+                occasion
+                    .said
+                    .lost
+                    .unknown
+                    .within(range)
+                    .for_each(|it| self.owe(&demand, it, &debt));
             }
         }
     }
@@ -375,9 +497,11 @@ impl Account {
         }
         let switch = occasion.network.switch_name(moved.switch);
         let retirement = Retirement { switch: switch.clone(), length };
+        let was_its_home = length > 0
+            && moved.before.is_some_and(|it| it.rewrites || it.handling == Handling::Claims);
         for (range, &matching) in expected.within(moved.range) {
             let expected = Headers::new(matching, range.into());
-            self.retire(&expected, &retirement, |_| true);
+            self.retire(&expected, (&retirement, was_its_home), |_| true);
             if let Some(notes) = self.notes(occasion) {
                 let own = notes.withdrawals.entry(switch.clone()).or_default();
                 own.push(Withdrawal { length, expected });
@@ -386,17 +510,18 @@ impl Account {
     }
 
     /// A later `expect` retires a debt if its change withdraws the destination: on the switch that
-    /// owes it, or anywhere if it names no more than the route that was lost.
+    /// owes it or `was_its_home`, or anywhere if it names no more than the route that was lost.
     fn retire(
         &mut self,
         expected: &Headers,
-        retirement: &Retirement,
+        (retirement, was_its_home): (&Retirement, bool),
         is_older: impl Fn(&Debt) -> bool,
     ) {
         let (Headers { matching, within, .. }, switch) = (expected, &retirement.switch);
         for &range in within.ranges() {
             self.alter(range, |demand, debt| {
-                let is_about_it = debt.switch.as_ref() == Some(switch)
+                let is_about_it = debt.debtor() == Some(switch)
+                    || debt.switch.is_none() && was_its_home
                     || matching.dst.is_some_and(|it| debt.names.claimed.covers(it.enclosing()));
                 let has_room = debt.retired_by.len() < MOST_RETIREMENTS
                     && debt.retired_by.iter().all(|it| it.switch != *switch);
@@ -465,7 +590,7 @@ impl Account {
         }
     }
 
-    /// The destinations whose claims [`Self::settle`] has to know, beyond those that the shard has
+    /// The destinations whose claims [`Self::check_conditions`] has to know, beyond those that the shard has
     /// `claimed`. They also tell which of the `routes` are summaries.
     pub fn claims_to_read(
         &self,
@@ -486,34 +611,116 @@ impl Account {
         routes.into_iter().chain(leaked).collect()
     }
 
-    /// Drops what is `claimed` now, what fails its condition by `all_claimed`, and what is no longer a
-    /// destination of the shard.
-    pub fn settle(&mut self, claimed: &Scope, all_claimed: &Scope, scope: &Scope) {
-        for (demand, debts) in &mut self.debts {
-            let mut unpaid = RangeMap::default();
-            for (range, debt) in debts.iter() {
-                let mut left = Scope::from_iter(scope.within(*range));
-                match debt.condition {
-                    Some(Condition::ClaimedIn(vrf)) => {
-                        let there = all_claimed.within(in_vrf(*range, vrf));
-                        let here = there.map(|it| in_vrf(it, range.first.vrf));
-                        left = intersection(&left, &here.collect());
-                    }
-                    Some(Condition::NoSummary)
-                        if all_claimed.touches(range.first.vrf, debt.names.claimed) =>
-                    {
-                        continue;
-                    }
-                    _ => {}
+    /// Drops what fails its condition.
+    pub fn check_conditions(&mut self, all_claimed: &Scope) {
+        for debts in self.debts.values_mut() {
+            let failed = debts.iter().flat_map(|&(range, ref debt)| match debt.condition {
+                Some(Condition::ClaimedIn(vrf)) => {
+                    let there = all_claimed.within(in_vrf(range, vrf));
+                    outside(range, &there.map(|it| in_vrf(it, range.first.vrf)).collect())
                 }
-                left = match demand {
-                    Demand::Delivery(_) => difference(&left, claimed),
-                    Demand::RouteOn(_) => intersection(&left, claimed),
-                };
-                left.ranges().iter().for_each(|&part| unpaid.insert(part, debt.clone()));
-            }
-            *debts = unpaid;
+                Some(Condition::NoSummary)
+                    if all_claimed.touches(range.first.vrf, debt.names.claimed) =>
+                {
+                    vec![range]
+                }
+                _ => Vec::new(),
+            });
+            Vec::from_iter(failed).into_iter().for_each(|it| debts.remove(it));
         }
+    }
+
+    /// Drops what the engine delivers, and the routes to what is no longer a loopback.
+    pub fn settle(&mut self, engine: &mut Engine, claims: &Claims) {
+        let (network, mut visits) = (engine.network().clone(), MOST_VISITS);
+        let (mut left, mut lost) = (Vec::new(), Vec::new());
+        for (demand, debts) in &mut self.debts {
+            let Demand::Delivery(fields) = *demand else { continue };
+            let owed = Scope::from_iter(debts.iter().map(|it| it.0));
+            let (mut paid, mut others) = (Vec::new(), Vec::new());
+            for (&switch, claimed) in &claims.by_switch {
+                let claimed = intersection(claimed, &owed);
+                let own = Vec::from_iter(claimed.ranges().iter().flat_map(|&it| debts.within(it)));
+                let declared = own
+                    .iter()
+                    .flat_map(|(at, it)| it.declared_over((&claims.local, &network), switch, *at));
+                let declared = Scope::from_iter(declared);
+                let mut claimed = difference(&claimed, &declared);
+                if !claimed.ranges().is_empty() && engine.has_filters(switch) {
+                    // One packet can't pay for others that are known to have been delivered too.
+                    let exact = own.iter().filter(|it| it.1.switch.is_none()).map(|it| it.0);
+                    let part =
+                        difference(&claimed, &intersection(&exact.collect(), &claims.diverted));
+                    claimed = union(
+                        engine.delivered_by(switch, (fields, &part), &mut visits).found.values(),
+                    );
+                }
+                paid.extend(claimed.ranges());
+                others.push(declared);
+            }
+            paid.into_iter().for_each(|it| debts.remove(it));
+
+            let exact = Scope::from_iter(
+                debts
+                    .iter()
+                    .filter(|it| it.1.switch.is_none() && network.has_vrf(it.0.first.vrf))
+                    .map(|it| it.0),
+            );
+            let exact = difference(&exact, &union(others.iter().chain(claims.unmodelled.values())));
+            if exact.ranges().is_empty() {
+                continue;
+            }
+            let unpaid = engine.undelivered((fields, &exact), &mut visits);
+            for (fields, within) in &unpaid.found {
+                let own = within.ranges().iter().flat_map(|&it| debts.within(it));
+                left.extend(own.map(|(range, debt)| (demand_of(fields), range, debt.clone())));
+            }
+            difference(&exact, &unpaid.unknown).ranges().iter().for_each(|&it| debts.remove(it));
+        }
+        for (demand, range, debt) in left {
+            self.debts.entry(demand).or_default().insert(range, debt);
+        }
+        // The deliveries come first.
+        let mut wanted = None;
+        for (demand, debts) in &mut self.debts {
+            if is_a_delivery(demand) {
+                lost.extend(debts.iter().map(|it| it.0));
+                continue;
+            }
+            let wanted = wanted.get_or_insert_with(|| {
+                union(claims.by_switch.values().chain([&lost.drain(..).collect()]))
+            });
+            let gone = debts.iter().flat_map(|it| outside(it.0, wanted)).flat_map(prefixes);
+            let gone = gone.filter(|it| claims.local.overlapping(it.0, it.1).all(|it| it.is_link));
+            Vec::from_iter(gone)
+                .into_iter()
+                .for_each(|(vrf, dst)| debts.remove(KeyRange::of(vrf, dst)));
+        }
+    }
+}
+
+impl Debt {
+    fn debtor(&self) -> Option<&Name> {
+        self.switch.as_ref().or(self.since.switch.as_ref())
+    }
+
+    /// The parts of a range that another switch has as a local prefix around what was lost. Whatever it
+    /// delivers there are other hosts.
+    fn declared_over(
+        &self,
+        (local, network): (&LocalPrefixes, &Network),
+        switch: SwitchId,
+        range: KeyRange,
+    ) -> Vec<KeyRange> {
+        let lost = self.names.claimed;
+        let all = prefixes(range).flat_map(|(vrf, dst)| local.declarations(vrf, dst));
+        let around = all.filter(|(by, it)| {
+            *by == switch
+                && self.debtor() != Some(network.switch_name(switch))
+                && it.dst.covers(lost)
+                && (it.dst != lost || it.is_link && lost.length() + 2 < lost.family().width())
+        });
+        around.filter_map(|(_, it)| KeyRange::of(it.vrf, it.dst).intersection(&range)).collect()
     }
 }
 
@@ -528,10 +735,10 @@ impl Occasion<'_> {
     fn debt_of(&self, moved: &RouteMove, expected: &Scope) -> Option<(Debt, Scope)> {
         let RouteMove { before, after, .. } = *moved;
         let before = before.filter(|_| after.is_none_or(|it| it.handling != Handling::Denies))?;
-        let longer = after.map(|it| it.prefix).filter(|it| before.prefix.covers(*it));
-        let names = Names { claimed: before.prefix, lost: longer.unwrap_or(before.prefix) };
+        let names = names_of(moved)?;
         // The new route may only spell out what an unmodelled one did.
-        let is_replaced = longer == Some(before.prefix) || leads_on(after, before.prefix.length());
+        let is_replaced = after.is_some_and(|it| it.prefix == before.prefix)
+            || leads_on(after, before.prefix.length());
         let condition = match before.handling {
             Handling::Leaks(vrf) => Some(Condition::ClaimedIn(vrf)),
             Handling::Unmodelled if is_replaced => Some(Condition::NoSummary),
@@ -579,8 +786,7 @@ struct Expected<'a> {
 
 impl<'a> Expected<'a> {
     fn of(occasion: &'a Occasion) -> Self {
-        let is_plain = |it: &&Match| it.dst.is_none_or(|dst| dst.as_prefix().is_some());
-        let mut all = Vec::from_iter(occasion.black_holes().filter(is_plain));
+        let mut all = Vec::from_iter(occasion.black_holes().filter(|it| is_plain(it)));
         all.sort_by_key(|it| (demand_of(it) == WHOLE, it.dst.map(|dst| dst.mask)));
         let (mut whole, mut entries) = (Vec::new(), RangeMap::default());
         for matching in all {
@@ -597,6 +803,10 @@ impl<'a> Expected<'a> {
     }
 }
 
+fn is_a_delivery(demand: &Demand) -> bool {
+    matches!(demand, Demand::Delivery(_))
+}
+
 fn demand_of(matching: &Match) -> Demand {
     Demand::Delivery(fields_of(matching))
 }
@@ -605,6 +815,16 @@ fn demand_of(matching: &Match) -> Demand {
 fn is_within(demand: &Demand, matching: &Match) -> bool {
     let own = if let Demand::Delivery(own) = demand { own } else { &Match::ANY };
     fields_of(matching).covers(own)
+}
+
+fn is_plain(matching: &Match) -> bool {
+    matching.dst.is_none_or(|dst| dst.as_prefix().is_some())
+}
+
+fn names_of(moved: &RouteMove) -> Option<Names> {
+    let claimed = moved.before?.prefix;
+    let longer = moved.after.map(|it| it.prefix).filter(|it| claimed.covers(*it));
+    Some(Names { claimed, lost: longer.unwrap_or(claimed) })
 }
 
 fn only(header: &Header) -> Match {

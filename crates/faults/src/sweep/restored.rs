@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_cluster::message::Restore;
-use hopcheck_model::{KeyRange, Match, Name, Position, Scope, Step, SwitchId};
+use hopcheck_model::{KeyRange, Match, Name, Position, Scope, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use super::debts::{Headers, Owed, Retirement};
+use super::owing::Occasion;
 use super::ranges::{as_prefixes, difference, intersection};
 
 /// So many entries are kept for debts that have yet to turn up.
@@ -21,6 +22,8 @@ pub(super) struct SinceRestore {
     pub unix_s: u64,
     pub kept_through: Position,
     resynced: BTreeSet<SwitchId>,
+    #[serde(default)]
+    pub first_resyncs: BTreeSet<Position>,
     /// Those of their first resyncs that made debts. The losses may be the lost log's.
     pub losing_resyncs: BTreeSet<Position>,
     /// What a lost log is known to have owed.
@@ -50,6 +53,7 @@ impl SinceRestore {
             unix_s,
             kept_through,
             resynced,
+            first_resyncs: BTreeSet::new(),
             losing_resyncs,
             inherited,
             withdrawals,
@@ -59,10 +63,12 @@ impl SinceRestore {
     }
 
     /// Says whether the step only brings the restored tables up to date.
-    pub fn note_resyncs(&mut self, step: &Step) -> bool {
+    pub fn note_resyncs(&mut self, Occasion { step, moment, .. }: &Occasion) -> bool {
         let first =
             step.changes.iter().filter(|it| it.may_skip() && self.resynced.insert(it.switch));
-        first.count() == step.changes.len() && step.edits.is_empty()
+        let first = first.count();
+        self.first_resyncs.extend((first > 0).then_some(moment.position));
+        first == step.changes.len() && step.edits.is_empty()
     }
 
     /// Ends the withdrawals in a range whose route, by its length, `is_back`.

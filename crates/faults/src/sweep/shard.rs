@@ -1,22 +1,24 @@
 //! Sweeps one shard: goes through the steps since the last sweep, and then audits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Expect, Footprint, KeyRange, Match, Moment, Network, Position, Scope, SwitchId, VrfId,
+    Edit, Expect, Footprint, KeyRange, Match, Moment, Network, Position, Scope, SwitchId, VrfId,
 };
 
-use super::acceptance::{Acceptances, Expectation};
+use super::acceptance::{Acceptances, Expectation, corners};
 use super::audits::{self, Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
-use super::debts::{Debts, Headers, Owed, tidy};
+use super::debts::{Debts, Demand, Headers, Owed, tidy};
+use super::deliveries::{Nominations, Said};
 use super::denials::{self, Denials};
 use super::moves::{Moves, Survey, Switches};
 use super::owing::{Account, Occasion};
-use super::ranges::{RangeMap, destinations, intersection, outside, union};
+use super::ranges::{RangeMap, destinations, difference, intersection, outside, union};
 use super::supply::{Source, Supplier, Unsupplied, Window};
-use super::{Sweep, Swept, hidden, payment};
+use super::unseen::{self, Unseen};
+use super::{Sweep, Swept, Witnessed, hidden, payment};
 use crate::moments::moment_of;
 
 /// An audit has one witness for each root cause. If that was expected, the next audit shows
@@ -27,7 +29,13 @@ const MOST_AUDITS: usize = 6;
 #[derive(Default)]
 struct Past {
     account: Account,
+    nominations: Nominations,
+    unseen: Vec<Unseen>,
     denials: Denials,
+    /// Those of the verdicts, and the like for each filter that their steps altered.
+    witnesses: Vec<Witnessed>,
+    /// What each step moved that brought a black hole or a loop.
+    harmed: Vec<Scope>,
     expectations: Vec<Expectation>,
     /// What a switch has come to claim, and what it had claimed before but lost for a while.
     gained: RangeMap<Arc<Moment>>,
@@ -45,7 +53,7 @@ pub(super) async fn sweep(
 ) -> Result<Swept, Unsupplied> {
     let (from, own) = (sweep.debts.swept, Scope::from(source.assignment.range));
     let window = source.window(from, sweep.at, sweep.targets()).await?;
-    let mut past = Past::read(sweep, source, &window).await?;
+    let mut past = Past::read(sweep, source, &window, &BTreeMap::new()).await?;
 
     let mut engine = source.engine(own.clone(), sweep.at, &Window::default()).await?;
     let network = &source.open(own.clone(), sweep.at).await?.network;
@@ -55,40 +63,63 @@ pub(super) async fn sweep(
     source.read(&mut claims).await?;
     let mut claims = claims.finish();
 
+    let nominations = std::mem::take(&mut past.nominations);
+    let said = nominations.ask((sweep, &window), source, (&mut engine, &claims), &scope).await?;
+    if !said.is_empty() {
+        past = Past::read(sweep, source, &window, &said).await?;
+    }
+
     let claimed = union(claims.by_switch.values());
     let (hidden, unused) = std::mem::take(&mut past.account.hidden).close();
     let summaries = unused.values().flatten().map(hidden::route_over);
     let asked = past.account.claims_to_read(summaries, &claimed);
     let all_claimed = union([&claimed, &claimed_in(source, asked, sweep.at).await?]);
     let repaid = past.account.owed_or_repaid(KeyRange::ALL);
-    past.account.settle(&claimed, &all_claimed, &scope);
+    let given_up = past.account.given_up();
+    past.account.check_conditions(&all_claimed);
+    past.account.settle(&mut engine, &claims);
     let gains = past.gains(&claims, &claimed, network);
     let (since_restore, owed) = (past.account.since_restore.take(), past.account.close());
+    // Nothing is due in a removed VRF, and no route to a loopback that is gone, until those are back.
+    let (owed, dormant) = split(&owed, |it| match it.demand {
+        Demand::RouteOn(_) => intersection(&it.scope(), &claimed),
+        Demand::Delivery(_) => intersection(&it.scope(), &scope),
+    });
+    // What its own switch has again but denies stays owed, yet its losses are no longer that step's.
+    let (behind_denies, owed) = split(&owed, |it| {
+        let own = it.switch.as_ref().and_then(|it| claims.by_switch.get(&network.switch_id(it)?));
+        own.map(|own| difference(&intersection(&it.scope(), own), &claims.diverted))
+            .unwrap_or_default()
+    });
     let denied = past
         .denials
         .close(source, (&window, &sweep.debts), (&claims, &claimed), &past.gained)
         .await?;
-    claims.fragile_matches.extend(denied.iter().flat_map(|it| it.matches_in(&scope)));
+    let fenced = behind_denies.iter().filter(|it| it.retired_by.is_empty()).map(Owed::headers);
+    let fenced = Vec::from_iter(fenced.chain(denied.iter().cloned()));
+    claims.fragile_matches.extend(fenced.iter().flat_map(|it| it.matches_in(&scope)));
 
     let (mut accepted, mut suspended) =
         (sweep.debts.accepted.clone(), sweep.debts.suspended.clone());
     let sets = accepted.iter_mut().map(|it| &mut it.headers);
     for Headers { within, .. } in sets.chain(suspended.iter_mut().map(|it| &mut it.headers)) {
-        *within = intersection(within, &scope);
+        *within = intersection(within, &own);
     }
     let lapsed = sweep.debts.lapsed.iter().filter_map(|it| it.within(&scope));
     let old = (tidy(accepted), suspended, lapsed.collect());
     past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
     let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_empty()).map(Owed::scope));
     let wanted =
-        union(unpaid.iter().chain([&claims.fragile]).chain(denied.iter().map(|it| &it.within)));
+        union(unpaid.iter().chain([&claims.fragile]).chain(fenced.iter().map(|it| &it.within)));
     let unwanted = hidden::unwanted(&unused, (&claims, &all_claimed), &wanted, network);
-    let witnesses = Vec::from_iter(sweep.verdicts.witnesses.iter().copied());
     let mut acceptances =
-        Acceptances::new((&window, from), old, past.expectations, &witnesses, wanted);
+        Acceptances::new((&window, from), old, past.expectations, &past.witnesses, wanted);
+    acceptances.recall(&sweep.debts, &own);
     let (rerouted, touched) =
         (past.rerouted.into_iter().collect(), past.touched.into_iter().collect());
     acceptances.update(source, &rerouted, &touched).await?;
+    let retracted = owed.iter().filter(|it| sweep.retractions.contains(&it.since.position));
+    acceptances.end_provisional(&claimed, &union(&Vec::from_iter(retracted.map(Owed::scope))));
     let excused = acceptances.review_lapses(sweep, source).await?;
 
     let mut audits_left = MOST_AUDITS;
@@ -98,7 +129,9 @@ pub(super) async fn sweep(
             scope: &scope,
             claims: &claims,
             owed: &owed,
+            fenced: &fenced,
             gains: &gains,
+            harmed: &past.harmed,
             watches: &sweep.watches,
             waivers: &sweep.waivers,
             accepted: &accepted,
@@ -119,14 +152,22 @@ pub(super) async fn sweep(
             false => vec![it],
         }
     });
-    let owed = owed.collect();
+    let owed = owed.chain(dormant).chain(behind_denies).collect();
     // A loop has another cause while it is overlapped.
     acceptances.lapsed.retain(|it| {
         findings.counted.contains(&it.cause) || it.is_overlapped_by(&acceptances.suspended)
     });
-    let accepted = audits::lasting(&mut engine, acceptances.current, &findings.counted);
+    let [present, removed] = [intersection, difference]
+        .map(|cut| tidy(acceptances.current.iter().map(|it| it.cut(|own| cut(own, &scope)))));
+    let accepted =
+        tidy(audits::lasting(&mut engine, present, &findings.counted).into_iter().chain(removed));
+    let mut provisional = tidy(acceptances.provisional);
+    provisional.retain(|it| accepted.binary_search_by(|own| own.cause.cmp(&it.cause)).is_ok());
     let losing = denials::losing(findings.standing.iter().chain(&findings.waived), network);
     let losing = intersection(&losing, &scope);
+    // A witness that is left out may have shown a mistake inside an expected fault.
+    let is_unsure = sweep.verdicts.is_cut_short && !accepted.is_empty()
+        || said.values().any(|it| !it.lost.unknown.ranges().is_empty());
     let vrfs = (0..network.vrf_slots() as u32).map(|it| network.vrf_name(VrfId(it)).clone());
     Ok(Swept {
         debts: Debts {
@@ -136,9 +177,13 @@ pub(super) async fn sweep(
             vrfs: vrfs.collect(),
             owed,
             repaid,
+            given_up,
+            unseen: past.unseen,
             hidden,
             unused,
             accepted,
+            provisional,
+            strays: acceptances.strays.into_iter().collect(),
             suspended: acceptances.suspended,
             lapsed: acceptances.lapsed,
             denied: denials::within(denied, &losing),
@@ -154,7 +199,20 @@ pub(super) async fn sweep(
         broken: Vec::new(),
         too_complex: findings.too_complex.into_iter().collect(),
         has_gap: sweep.has_gap,
+        is_unsure,
+        grown: findings.grown,
     })
+}
+
+/// Cuts each debt into a part, and the rest.
+fn split(all: &[Owed], part_of: impl Fn(&Owed) -> Scope) -> (Vec<Owed>, Vec<Owed>) {
+    let (mut parts, mut rest) = (Vec::new(), Vec::new());
+    for owed in all {
+        let part = part_of(owed);
+        parts.extend(owed.within(&part));
+        rest.extend(owed.within(&difference(&owed.scope(), &part)));
+    }
+    (parts, rest)
 }
 
 /// What any switch claims in a scope, which may lie outside the shard.
@@ -176,14 +234,15 @@ impl Past {
         sweep: &Sweep,
         source: &mut Source<'_, impl Supplier>,
         window: &Window,
+        said: &BTreeMap<Position, Said>,
     ) -> Result<Self, Unsupplied> {
         let (debts, scope) = (&sweep.debts, Scope::from(source.assignment.range));
         let mut past = Past { account: Account::open(debts, &scope), ..Past::default() };
-        past.denials = Denials::after(debts);
+        (past.denials, past.unseen) = (Denials::after(debts), debts.unseen.clone());
         let owed = debts.owed.iter().flat_map(|it| &it.parts);
         owed.for_each(|part| past.interrupted.insert(part.range(), ()));
         let mut switches = switches(sweep, source, window).await?;
-        let mut retiring = Vec::from_iter(&sweep.retiring);
+        let (mut retiring, no_news) = (Vec::from_iter(&sweep.retiring), Said::default());
         past.account.catch_up(&switches.network);
         for placed in window.steps() {
             let (position, step) = (placed.position, &*placed.step);
@@ -197,6 +256,7 @@ impl Past {
                 step,
                 expects: &expects,
                 is_a_retraction: sweep.retractions.contains(&position),
+                said: said.get(&position).unwrap_or(&no_news),
                 may_have_lost: sweep.verdicts.may_have_lost(position),
                 witness: sweep.verdicts.loss_at(position),
                 network: &switches.network,
@@ -208,8 +268,13 @@ impl Past {
             }
             past.denials.note_moves(position, &moves, occasion.network);
             past.note_moves(&occasion.moment, &moves);
+            let is_harmful = sweep.verdicts.is_harmful(position);
+            past.nominations.note((position, step), &moves, is_harmful, occasion.network);
+            past.harmed.extend(is_harmful.then(|| moves.destinations(occasion.network)));
+            sweep.verdicts.shown_at(position).for_each(|it| past.note_witness(it, &moves));
             let is_broad = past.note_footprint(step.footprint());
             past.note_expects(position, &occasion, (&moves, is_broad), &scope);
+            unseen::follow(&mut past.unseen, (position, step), occasion.network);
             switches.declare(step);
         }
         for waiver in retiring.into_iter().filter(|it| it.after <= sweep.at) {
@@ -239,6 +304,13 @@ impl Past {
         }
     }
 
+    /// A verdict shows one header, but each filter of its step may have harmed others.
+    fn note_witness(&mut self, shown: &Witnessed, moves: &Moves) {
+        let others = BTreeSet::from_iter(moves.matches().flat_map(|it| corners(it, &shown.header)));
+        self.witnesses.extend(others.into_iter().map(|header| Witnessed { header, ..*shown }));
+        self.witnesses.push(*shown);
+    }
+
     /// Says whether the step may act beyond the prefixes of its routes.
     fn note_footprint(&mut self, footprint: Footprint) -> bool {
         let Footprint::Routes(routes) = footprint else {
@@ -252,27 +324,37 @@ impl Past {
     fn note_expects(
         &mut self,
         position: Position,
-        &Occasion { expects, network, .. }: &Occasion,
+        &Occasion { expects, network, step, .. }: &Occasion,
         (moves, is_broad): (&Moves, bool),
         scope: &Scope,
     ) {
         if expects.is_empty() {
             return;
         }
-        let routed = Scope::from_iter(moves.routes.iter().map(|it| it.range));
-        let filters = moves.filters.iter().flat_map(|it| it.before.iter().chain(&it.after));
+        // A new entry point moves no rule, and has findings for any destination.
+        let adds_entries = |it: &Edit| {
+            matches!(it, Edit::AddSwitch { .. } | Edit::AddEdgePort(..) | Edit::AddVrf { .. })
+        };
+        let routed = match step.edits.iter().any(adds_entries) {
+            true => scope.clone(),
+            false => moves.routes.iter().map(|it| it.range).collect(),
+        };
         for expect @ Expect { matching, .. } in expects {
             let cut = |matching: Match, to: &Scope| {
                 Headers::new(matching, intersection(&destinations(&matching, network), to))
             };
-            let filtered = filters.clone().filter_map(|(filter, _)| matching.and(&filter.matching));
+            let filtered = moves.matches().filter_map(|it| matching.and(it));
             let moved =
                 [cut(*matching, &routed)].into_iter().chain(filtered.map(|it| cut(it, scope)));
-            let moved = moved.filter(|it| !it.within.ranges().is_empty()).map(Arc::new).collect();
+            let moved =
+                Vec::from_iter(moved.filter(|it| !it.within.ranges().is_empty()).map(Arc::new));
+            let ranges = moved.iter().flat_map(|it| it.within.ranges());
+            let owed = ranges.flat_map(|&it| self.account.due(it)).collect();
             self.expectations.push(Expectation {
                 position,
                 expect: expect.clone(),
                 moved,
+                owed,
                 is_broad,
             });
         }

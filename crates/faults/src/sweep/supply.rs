@@ -196,11 +196,7 @@ impl<'a, S: Supplier> Source<'a, S> {
         at: Position,
         window: &Window,
     ) -> Result<Engine, Unsupplied> {
-        let is_ready = |it: &&Snapshot| {
-            (it.at, it.engine.scope()) == (at, &scope)
-                && window.steps().all(|placed| it.engine.lacks_for(&placed.step).is_empty())
-        };
-        if let Some(own) = self.snapshots.iter().find(is_ready) {
+        if let Some(own) = self.ready(&scope, at, window) {
             return Ok(own.engine.snapshot());
         }
         let setup = self.open(scope.clone(), at).await?;
@@ -208,6 +204,27 @@ impl<'a, S: Supplier> Source<'a, S> {
         self.rules(|switch, op| engine.load(switch, std::slice::from_ref(op))).await?;
         self.finish_load(&mut engine, (at, &setup), window, |_, _| {}).await?;
         Ok(engine)
+    }
+
+    /// The same for a caller that only walks classes. It may hold the whole shard, which saves loading.
+    pub async fn unproved_engine(
+        &mut self,
+        scope: Scope,
+        at: Position,
+        window: &Window,
+    ) -> Result<Engine, Unsupplied> {
+        let whole = Scope::from(self.assignment.range);
+        let scope = if self.ready(&whole, at, window).is_some() { whole } else { scope };
+        let mut engine = self.engine(scope, at, window).await?;
+        engine.drop_proof();
+        Ok(engine)
+    }
+
+    fn ready(&self, scope: &Scope, at: Position, window: &Window) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|it| {
+            (it.at, it.engine.scope()) == (at, scope)
+                && window.steps().all(|placed| it.engine.lacks_for(&placed.step).is_empty())
+        })
     }
 
     /// Completes an engine that has the rules of its own scope. It gets those of every target that

@@ -1,14 +1,17 @@
 //! Follows one header's root causes from step to step, and says which of them were expected.
 //!
 //! - A cause that begins with a step which expected it is *meant*, until it ends.
-//! - So is one that takes over from causes which were all meant, with no new finding.
+//! - So is one that takes over from causes which were all meant, with no new finding. If the header is
+//!   delivered nowhere then, that is *provisional*: it ends when the header is delivered again.
 //! - An unexpected finding that joins a meant cause *suspends* it, until no such finding is left.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice::from_ref;
 use std::sync::Arc;
 
-use hopcheck_model::{Expect, Fault, Header, Kind, Match, Name, Network, Position, Row};
+use hopcheck_model::{
+    Expect, Fault, Header, Key, Kind, Match, Name, Network, Position, Row, SwitchId,
+};
 use hopcheck_oracle::{Finding, Site};
 
 use super::acceptance::Expectation;
@@ -20,6 +23,8 @@ pub(super) struct Trail {
     /// By cause.
     pub meant: BTreeMap<String, Meant>,
     pub suspended: Vec<(Overlap, Meant)>,
+    /// The digests of its entries' losses that nobody expected.
+    pub strays: BTreeSet<u64>,
     pub seen: Option<Arc<Sight>>,
     /// The causes that it came to have as a verdict's witness, each with the headers that did so too.
     pub harmed: Vec<(String, Match)>,
@@ -35,6 +40,7 @@ pub(super) struct Meant {
     /// The step that expected it, unless an earlier sweep read that.
     pub expected_at: Option<Position>,
     pub was_suspended: bool,
+    pub is_provisional: bool,
 }
 
 /// The step with which a header came to have a cause.
@@ -42,6 +48,8 @@ pub(super) struct Meant {
 pub(super) struct Onset {
     pub position: Position,
     pub cause: String,
+    /// It had the cause before, but no audit would have listed that.
+    pub was_latent: bool,
 }
 
 /// What stands for a header at one position.
@@ -51,27 +59,39 @@ pub(super) struct Sight {
     /// Those that an audit lists.
     pub listed: Vec<Fault>,
     pub findings: Vec<Finding>,
+    /// If it has several black holes, the switches whose entries have a path to each.
+    pub senders: Option<BTreeMap<String, BTreeSet<SwitchId>>>,
     pub is_delivered: bool,
     pub network: Arc<Network>,
 }
 
 impl Meant {
     pub fn new(all: Arc<Headers>) -> Self {
-        Self { all, onsets: Vec::new(), expected_at: None, was_suspended: false }
+        Self {
+            all,
+            onsets: Vec::new(),
+            expected_at: None,
+            was_suspended: false,
+            is_provisional: false,
+        }
     }
 
     /// The entry for a fault that a step has begun.
     fn passed_to(&self, fault: &Fault, step: Option<Position>) -> (String, Self) {
         let mut own = self.clone();
-        own.onsets.extend(step.map(|position| Onset { position, cause: fault.cause.clone() }));
+        own.onsets.extend(step.map(|position| Onset {
+            position,
+            cause: fault.cause.clone(),
+            was_latent: false,
+        }));
         (fault.cause.clone(), own)
     }
 }
 
 impl Trail {
     pub fn new(header: Header) -> Self {
-        let (meant, suspended, seen, harmed) = Default::default();
-        Self { header, meant, suspended, seen, harmed }
+        let (meant, suspended, strays, seen, harmed) = Default::default();
+        Self { header, meant, suspended, strays, seen, harmed }
     }
 
     /// Whether it has anything to say.
@@ -114,13 +134,23 @@ impl Trail {
         // A header that is too complex to follow keeps what it has.
         let Some(after) = after else { return };
         let before = self.seen.take();
+        if !after.network.has_vrf(self.header.vrf) {
+            self.seen = Some(after);
+            return;
+        }
+        self.meant.retain(|_, it| !(it.is_provisional && after.is_delivered));
         if let Some(before) = &before {
+            if self.meant.is_empty() && self.suspended.is_empty() {
+                let all = before.entry_losses().filter(|_| before.is_delivered);
+                self.strays = before.digests(all.map(|it| it.1));
+            }
             for faults in after.faults.chunk_by(|a, b| a.witness.topic() == b.witness.topic()) {
                 self.advance_topic(faults, [before, &after], step, expectations);
             }
         }
         self.meant.retain(|cause, _| has(&after.faults, cause));
         self.resume(before.as_deref(), &after, step);
+        before.inspect(|it| self.follow_strays([it, &after], expectations));
         self.seen = Some(after);
     }
 
@@ -164,15 +194,30 @@ impl Trail {
         // A blanket `expect` isn't about a fault that its step only gives another cause.
         let is_worse = after.new_findings(before, topic).next().is_some();
         let is_about_it = |it: &&Expectation| is_worse || !Expect::is_blanket(from_ref(&it.expect));
+        let is_unused = !(before.is_delivered
+            || after.is_delivered
+            || expectations.iter().any(|it| it.owed.holds(Key::of(&self.header))));
         let mut expectations = expectations.iter().filter(is_about_it);
         if let Some(all) = expectations.find_map(|it| it.around(&self.header, witness)) {
             let meant = Meant { expected_at: step, ..Meant::new(all) };
             if kind == Kind::Loop && self.reshapes_an_unmeant_loop([before, after]) {
                 let steps = before.findings_of(topic).filter(|it| it.row == Row::On);
-                self.suspended
-                    .extend(is_worse.then(|| (overlap(None, before.digests(steps)), meant)));
+                self.suspended.extend(
+                    is_worse.then(|| (overlap(None, before.digests(steps)), meant.clone())),
+                );
             } else {
                 self.meant.extend(new.iter().map(|it| meant.passed_to(it, step)));
+            }
+            // An entry has no route for an unused address, which is no fault until it is sent there.
+            let bared = after.listed.iter().filter(|it| {
+                it.witness.topic() == topic
+                    && has(&before.faults, &it.cause)
+                    && !has(&before.listed, &it.cause)
+            });
+            for (cause, mut own) in bared.filter(|_| is_unused).map(|it| meant.passed_to(it, step))
+            {
+                own.onsets.iter_mut().for_each(|it| it.was_latent = true);
+                self.meant.entry(cause).or_insert(own);
             }
             return;
         }
@@ -193,9 +238,43 @@ impl Trail {
         } else {
             let old = before.listed.iter().filter(|it| it.witness.topic() == topic);
             let old: Option<Vec<_>> = old.map(|it| self.meant.get(&it.cause)).collect();
-            let Some(meant) = old.and_then(|mut it| it.pop()).cloned() else { return };
-            let heirs = new.iter().filter(|it| has(&after.listed, &it.cause));
-            self.meant.extend(heirs.map(|it| meant.passed_to(it, step)));
+            if let Some(meant) = old.and_then(|mut it| it.pop()) {
+                let is_provisional = kind == Kind::BlackHole && !after.is_delivered;
+                let meant = Meant { is_provisional, ..meant.clone() };
+                let heirs = new.iter().filter(|it| has(&after.listed, &it.cause));
+                self.meant.extend(heirs.map(|it| meant.passed_to(it, step)));
+            }
+        }
+    }
+
+    /// Keeps track of the entries' losses that nobody expected. One that has only meant causes left
+    /// suspends those, or it would fall silent.
+    fn follow_strays(&mut self, [before, after]: [&Sight; 2], expectations: &[Expectation]) {
+        let losses = || after.faults.iter().filter(|it| it.witness.kind == Kind::BlackHole);
+        let Some(Fault { witness, .. }) = losses().next() else { return self.strays.clear() };
+        let is_expected = expectations.iter().any(|it| it.around(&self.header, witness).is_some());
+        if is_expected || !before.network.has_vrf(self.header.vrf) {
+            return self.strays.clear();
+        }
+        let counts = before.is_delivered || after.is_delivered;
+        let (known, mut joined) =
+            (std::mem::take(&mut self.strays), BTreeMap::<_, BTreeSet<_>>::new());
+        for (switch, finding) in after.entry_losses() {
+            let is_new = counts && before.findings.binary_search(finding).is_err();
+            let own = (is_new || !known.is_empty()).then(|| digest(finding, &after.network));
+            let Some(own) = own.filter(|it| is_new || known.contains(it)) else { continue };
+            self.strays.insert(own);
+            let causes = losses().map(|it| &it.cause).filter(|it| after.sends(switch, it));
+            if after.is_delivered && causes.clone().all(|it| self.meant.contains_key(it)) {
+                causes.for_each(|it| _ = joined.entry(it).or_default().insert(own));
+            }
+        }
+        for (cause, unexpected) in joined {
+            let (cause, meant) = self.meant.remove_entry(cause).expect("it was just found");
+            self.suspended.push((
+                Overlap { kind: Kind::BlackHole, intent: None, cause: Some(cause), unexpected },
+                meant,
+            ));
         }
     }
 }
@@ -205,6 +284,21 @@ pub(super) fn has(faults: &[Fault], cause: &str) -> bool {
 }
 
 impl Sight {
+    fn entry_losses(&self) -> impl Iterator<Item = (SwitchId, &Finding)> {
+        self.findings_of((Kind::BlackHole, None)).filter_map(|it| match it.site {
+            Site::Entry(switch, _) => Some((switch, it)),
+            _ => None,
+        })
+    }
+
+    /// Whether a switch that loses the header has a path to one of its black holes.
+    fn sends(&self, switch: SwitchId, cause: &str) -> bool {
+        match &self.senders {
+            Some(all) => all.get(cause).is_some_and(|it| it.contains(&switch)),
+            None => has(&self.faults, cause),
+        }
+    }
+
     /// Whether a verdict would call one of its findings new.
     fn has_news_for(&self, before: &Sight, topic: (Kind, Option<&Name>)) -> bool {
         let is_wanted = self.is_delivered || before.is_delivered;

@@ -113,8 +113,13 @@ pub fn add_routes(device: &mut Device, links: &IpLinks, text: &str) -> anyhow::R
     }
     let (says_installed, mut routes) = (entries.iter().any(RibEntry::shows_its_status), Vec::new());
     for ((table, dst, from), entries) in by_key {
+        let has_rivals = entries.len() > 1;
         let rivals = Rivals { entries, family: dst.family(), says_installed };
         let Some((entry, target)) = rivals.resolve(device) else { continue };
+        // An IGP lists the router's own subnets too, and its routes go with those.
+        if has_rivals && !matches!(entry.protocol.as_str(), "connected" | "local") {
+            device.floating.insert((table.clone(), dst));
+        }
         let target = from.map_or(target, |from| {
             RouteTarget::Selective(vec![Match { src: from.parse().ok(), ..Match::ANY }])
         });

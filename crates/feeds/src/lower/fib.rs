@@ -55,8 +55,10 @@ pub(super) struct Fib {
     pub routes: BTreeMap<Prefix, FibEntry>,
     /// Each route that takes only some of its prefix's packets: those, unless they have a route longer than this.
     pub selective: Vec<(Prefix, Match, u8)>,
-    /// The routes that hide one of their own prefix which does something else.
+    /// The routes that hide one with a higher metric, or one of a later table.
     pub primaries: BTreeSet<Prefix>,
+    /// Under its default route is one that counts as none, and keeps packets from later tables.
+    is_closed: bool,
 }
 
 impl Fib {
@@ -87,6 +89,24 @@ impl Fib {
         self.selective.extend(&other.selective);
         self.selective.sort_unstable();
         self.selective.dedup();
+    }
+
+    /// Notes the routes whose deletion would uncover some of `rest`, which may have this table again.
+    fn hide(&mut self, rest: &Fib, is_asked_again: bool) {
+        let is_own = |dst, entry| is_asked_again && self.routes.get(dst) == Some(entry);
+        let lengths = BTreeSet::from_iter(self.routes.keys().map(|it| it.length()));
+        for (dst, hidden) in rest.routes.iter().filter(|it| !is_own(it.0, it.1)) {
+            if dst.length() == 0 && (self.is_closed || hidden.effect == RouteEffect::Missing) {
+                continue;
+            }
+            let own = lengths.range(..=dst.length()).rev().find_map(|&length| {
+                self.routes.get_key_value(&Prefix::new(dst.family(), dst.bits(), length))
+            });
+            // An address's routes all go with it.
+            let own =
+                own.filter(|it| it.1.effect != RouteEffect::Throw && !is_an_address(*it.0, it.1));
+            self.primaries.extend(own.map(|it| *it.0));
+        }
     }
 
     /// What asking this table first, and then `rest`, comes to.
@@ -127,6 +147,10 @@ impl Fib {
     }
 }
 
+fn is_an_address(dst: Prefix, entry: &FibEntry) -> bool {
+    is_host(dst) && entry.exits == Exits::Local
+}
+
 pub(super) struct Fibs<'a> {
     device: &'a Device,
     around: &'a Surroundings,
@@ -147,8 +171,12 @@ impl<'a> Fibs<'a> {
         let mut fibs = Fibs { device, around, tables, standard_rules, merged };
         for (vrf, family) in device.vrfs().iter().flat_map(|vrf| Family::ALL.map(|it| (vrf, it))) {
             let for_all = fibs.rules(family).iter().filter(|it| it.is_for_all());
-            let tables = for_all.filter_map(|rule| fibs.consulted(rule, vrf, family));
-            let mut merged = tables.rfold(Fib::default(), |rest, it| it.before(rest));
+            let (mut merged, mut later) = (Fib::default(), BTreeSet::new());
+            for rule in for_all.rev() {
+                let Some(mut own) = fibs.consulted(rule, vrf, family) else { continue };
+                own.hide(&merged, rule.table(vrf).is_some_and(|it| !later.insert(it)));
+                merged = own.before(merged);
+            }
             if let Some(other) = fibs.without_rules(family).filter(|_| *vrf == DEFAULT_VRF) {
                 merged.doubt_differences(&other);
             }
@@ -183,11 +211,7 @@ impl<'a> Fibs<'a> {
     /// Whether the filters for policy routing repeat the merged table's routes, or make way for them.
     pub fn is_copied_by_rules(&self, vrf: &Name, family: Family) -> bool {
         let rules = self.rules(family);
-        let table = |rule: &RouteRule| match &rule.action {
-            RuleAction::Lookup { table, .. } => Some(table.clone()).filter(|it| *it != LOCAL_TABLE),
-            RuleAction::OwnVrf(_) => (*vrf != DEFAULT_VRF).then(|| RoutingTable::Vrf(vrf.clone())),
-            _ => None,
-        };
+        let table = |rule: &RouteRule| rule.table(vrf).filter(|it| *it != LOCAL_TABLE);
         let merged = Vec::from_iter(rules.iter().filter(|it| it.is_for_all()).filter_map(table));
         let is_merged = |rule: &RouteRule| table(rule).is_some_and(|it| merged.contains(&it));
         let takes_all = |fib: Fib| {
@@ -254,12 +278,21 @@ impl<'a> Fibs<'a> {
                 vacant.insert(next_hops.entry(route));
                 neighbours
                     .extend(next_hops.neighbours(route).into_iter().map(|it| (route.dst, it)));
+            } else if route.dst.length() == 0
+                && next_hops.entry(route).effect == RouteEffect::Missing
+            {
+                fib.is_closed = true;
             } else if route.target != RouteTarget::Missing
-                && next_hops.entry(route).effect != fib.routes[&route.dst].effect
+                && !(is_an_address(route.dst, &fib.routes[&route.dst])
+                    && next_hops.entry(route).effect == fib.routes[&route.dst].effect)
             {
                 fib.primaries.insert(route.dst);
             }
         }
+        // Other readers add routes of their own, which hide none of the device's.
+        fib.primaries.retain(|_| self.device.is_linux);
+        let floating = self.device.floating.iter().filter(|it| it.0 == *table).map(|it| it.1);
+        fib.primaries.extend(floating.filter(|it| fib.routes.contains_key(it)));
         // With a source-specific route beside it, some kernels pass over a plain IPv6 route.
         for (dst, ..) in fib.selective.iter().filter(|it| family == Family::V6 && it.0.length() > 0)
         {
@@ -311,6 +344,15 @@ impl<'a> Fibs<'a> {
 }
 
 impl RouteRule {
+    /// The one in which it looks up a VRF's packets.
+    fn table(&self, vrf: &Name) -> Option<RoutingTable> {
+        match &self.action {
+            RuleAction::Lookup { table, .. } => Some(table.clone()),
+            RuleAction::OwnVrf(_) => (*vrf != DEFAULT_VRF).then(|| RoutingTable::Vrf(vrf.clone())),
+            _ => None,
+        }
+    }
+
     pub(crate) fn is_for_all(&self) -> bool {
         self.selects.is_none() && !self.is_inverted && !matches!(self.action, RuleAction::Goto(_))
     }

@@ -8,6 +8,8 @@ pub mod list;
 pub mod ranges;
 mod walk;
 
+use std::collections::BTreeSet;
+
 use hopcheck_model::{Action, Family, Fields, Name, Prefix};
 
 pub use case::{Case, Condition, Test, both};
@@ -136,6 +138,27 @@ impl ChainRule {
             if let RuleStep::Block(rules) | RuleStep::Stage(rules) = step {
                 rules.iter().for_each(|rule| rule.visit(visit));
             }
+        }
+    }
+
+    /// The same, and those of the chains that it leads to.
+    pub fn visit_reached<'a>(
+        &'a self,
+        chains: &'a [Vec<ChainRule>],
+        mut visit: impl FnMut(&'a ChainRule),
+    ) {
+        let (mut open, mut seen) = (vec![self], BTreeSet::new());
+        while let Some(rule) = open.pop() {
+            rule.visit(&mut |rule| {
+                visit(rule);
+                for step in &rule.steps {
+                    if let RuleStep::Call(chain) | RuleStep::Goto(chain) = *step
+                        && seen.insert(chain)
+                    {
+                        open.extend(&chains[chain]);
+                    }
+                }
+            });
         }
     }
 }

@@ -69,11 +69,16 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         add_ribs(&mut frrs, dumps, &ribs)?;
         routes::add(device, &applied);
         routes::doubt_refused(device, frrs.routes);
+        device.floating = frrs.floating;
         dumps.used.borrow_mut().extend([IPV4_ROUTES, IPV6_ROUTES].map(String::from));
     } else {
         add_ribs(device, dumps, &ribs)?;
         doubt_routeless_vrfs(device);
         routes::drop_skipped(device);
+    }
+    for (key, row) in configured.rows("STATIC_ROUTE") {
+        let (vrf, dst) = key.split_once('|').unwrap_or(("default", key));
+        row.list("distance").iter().for_each(|it| device.note_static_route(vrf, dst, it));
     }
     routes::add_neighbours(device, &applied);
     device.interfaces.entry("eth0".into()).and_modify(|it| it.kind = InterfaceKind::Management);

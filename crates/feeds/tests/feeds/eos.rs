@@ -3,6 +3,7 @@
 use hopcheck_feeds::Format;
 use serde_json::{Value, json};
 
+use crate::reserves::delete;
 use crate::{Model, with};
 
 /// What an ordinary leaf has, none of which changes a path.
@@ -283,4 +284,19 @@ fn a_gateway_in_a_vlan_that_the_cable_does_not_carry_is_unmodelled() {
         println!("{near} | {far}");
         switched([near, far]).expect(&[("a 10.9.0.1", wanted)]);
     }
+}
+
+#[test]
+fn a_deletion_above_a_floating_route_is_in_doubt_and_so_is_a_shut_under_the_default() {
+    let dumped =
+        |config| leaf(config, json!({"10.1.0.0/16": route("eBGP", "Ethernet2", "10.0.2.2")}));
+    for (config, wanted) in [
+        ("ip route 10.1.0.0/16 Null0 200 name spare", "unknown"),
+        ("ip route vrf red 10.1.0.0/16 Null0 200", "delivered r:Ethernet1"),
+        ("ip route 10.1.0.0/16 10.0.2.2 tag 200", "delivered r:Ethernet1"),
+    ] {
+        dumped(config).expect(&[("r 10.1.0.1", "delivered r:Ethernet2")]);
+        dumped(config).after_on("r", &delete("10.1.0.0/16")).expect(&[("r 10.1.0.1", wanted)]);
+    }
+    dumped("").with_port_down("r", "Ethernet2").expect(&[("r 10.1.0.1", "unknown")]);
 }

@@ -3,6 +3,7 @@
 use hopcheck_feeds::Format;
 use serde_json::{Value, json};
 
+use crate::reserves::delete;
 use crate::{Model, with};
 
 const INTERFACES: &str = "Interface a is up, line protocol is up
@@ -136,5 +137,18 @@ fn a_tunnel_is_known_by_its_link_layer_where_the_dump_gives_no_kind() {
         println!("{interfaces}");
         let files = [("r/routes.json", &*rib_with(json!({}))), ("r/interfaces.txt", &interfaces)];
         Model::new(Format::Frr, &files).expect(&[("r 10.1.0.1", wanted), ("r 10.2.0.1", BY_A)]);
+    }
+}
+
+#[test]
+fn deleting_a_route_is_in_doubt_if_another_waits_in_the_rib() {
+    let floating = loser(json!({"protocol": "static", "distance": 200, "installed": false,
+        "nexthops": [hop("b", json!({"fib": false}))]}));
+    let both = [entry(json!({})), floating];
+    for (entries, wanted) in [(&both[..], "unknown"), (&both[..1], BY_A)] {
+        let files = [("r/routes.json", &*rib(entries)), ("r/interfaces.txt", INTERFACES)];
+        let dumped = Model::new(Format::Frr, &files);
+        dumped.expect(&[("r 10.1.0.1", BY_B)]);
+        dumped.after_on("r", &delete("10.1.0.0/16")).expect(&[("r 10.1.0.1", wanted)]);
     }
 }

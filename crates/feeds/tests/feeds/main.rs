@@ -28,6 +28,7 @@ mod sonic;
 mod tunnels;
 mod unasked;
 mod unread;
+mod unused;
 mod vendors;
 
 use std::path::Path;

@@ -4,6 +4,7 @@ use hopcheck_feeds::{Format, import};
 use hopcheck_model::{Op, VrfId};
 use serde_json::json;
 
+use crate::Model;
 use crate::by_hand::via;
 use crate::gateways::{edited, edited_dumps};
 
@@ -49,11 +50,86 @@ fn deleting_a_route_is_in_doubt_if_it_hides_a_different_one() {
     }
 }
 
+pub fn delete(dst: &str) -> [Op; 1] {
+    [Op::DeleteRoute { vrf: VrfId(0), dst: dst.parse().unwrap() }]
+}
+
+/// a has a second port and these further routes, and asks this table before `main`.
+fn with_routes(routes: &str, first_table: &str) -> Model {
+    let rules = format!(
+        "0: from all lookup local\n9: from all lookup {first_table}\n32766: from all lookup main"
+    );
+    let routes = format!("{routes}\n10.9.0.0/16");
+    edited(&[WAN, ["a/routes.txt", "10.9.0.0/16", &routes]], &[("a/rules.txt", &rules)])
+}
+
 #[test]
-#[should_panic(expected = "no_live_port")]
-fn known_issue_a_shut_takes_its_ports_routes_away_and_their_packets_fall_to_a_shorter_one() {
+fn so_it_is_if_that_has_the_same_next_hop_or_is_in_a_later_table() {
+    let own = "10.9.2.0/24 via 10.4.0.9 dev wan";
+    for (routes, first_table, wanted) in [
+        (format!("{own}\n{own} metric 9"), "7", "unknown"),
+        (format!("{own} table 7\n{own}"), "7", "unknown"),
+        (format!("{own} table 7\nblackhole 10.9.2.0/26"), "7", "unknown"),
+        (format!("{own} table 7\nblackhole 10.9.3.0/26"), "7", "delivered b:lan"),
+        (own.into(), "main", "delivered b:lan"),
+    ] {
+        let dumped = with_routes(&routes, first_table);
+        dumped.expect(&[(ACROSS, "delivered a:wan")]);
+        dumped.after_on("a", &delete("10.9.2.0/24")).expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+fn of_a_default_route_that_hides_another_only_the_deletion_is_in_doubt() {
+    for (routes, wanted) in [
+        ("blackhole default\ndefault via 10.4.0.9 dev wan metric 9", "unknown"),
+        ("blackhole default\nunreachable default metric 4278198272", "no_route a"),
+        ("blackhole default", "no_route a"),
+    ] {
+        let added = with_routes(routes, "7").after_on("a", &[via("10.7.0.0/16", &["wan"])]);
+        added.expect(&[("a 192.0.2.1", "discard a"), ("a 10.7.0.1", "delivered a:wan")]);
+        added
+            .after_on("a", &delete("0.0.0.0/0"))
+            .expect(&[("a 192.0.2.1", wanted), (ACROSS, "delivered b:lan")]);
+    }
+}
+
+#[test]
+fn a_shut_takes_its_ports_routes_away_and_their_packets_fall_to_a_shorter_one() {
     let default = ["b/routes.txt", "blackhole 10.9.0.0/16", "default via 10.2.0.1 dev up"];
-    edited(&[default], &[]).after_on("b", &port("lan", false)).expect(&[(ACROSS, "unknown")]);
+    let shut = || edited(&[default], &[]).after_on("b", &port("lan", false));
+    shut().expect(&[(ACROSS, "unknown"), ("b 10.0.0.2", "delivered b")]);
+    shut().after_on("b", &delete("0.0.0.0/0")).expect(&[(ACROSS, "no_live_port b")]);
+    assert_eq!(shut().after_on("b", &delete("10.9.2.0/24")).oracle.unmodelled_switches(), 0);
+    // They are lost either way.
+    edited(&[], &[]).after_on("b", &port("lan", false)).expect(&[(ACROSS, "no_live_port b")]);
+}
+
+#[test]
+fn or_to_one_that_they_hid() {
+    for dst in ["192.0.2.0/24", "default"] {
+        let routes = format!("{dst} via 10.4.0.9 dev wan\n{dst} via 10.2.0.2 dev up metric 9");
+        let shut = with_routes(&routes, "7").after_on("a", &port("wan", false));
+        shut.expect(&[("a 192.0.2.1", "unknown")]);
+    }
+}
+
+#[test]
+fn so_do_those_of_the_far_end_if_it_ignores_routes_with_no_carrier() {
+    let default = ["a/routes.txt", "10.9.0.0/16", "default via 10.4.0.9 dev wan\n10.9.0.0/16"];
+    for (setting, wanted) in [(1, "unknown"), (0, "no_live_port a")] {
+        let setting = format!("net.ipv4.conf.all.ignore_routes_with_linkdown = {setting}");
+        edited(&[WAN, default], &[("a/sysctl4.txt", &setting)])
+            .after_on("b", &port("up", false))
+            .expect(&[(ACROSS, wanted)]);
+    }
+}
+
+#[test]
+fn a_port_that_was_dumped_with_no_carrier_keeps_its_routes() {
+    let default = ["b/routes.txt", "blackhole 10.9.0.0/16", "default via 10.2.0.1 dev up"];
+    edited(&[default, ["b/interfaces.txt", "lan: <UP,LOWER_UP>", "lan: <NO-CARRIER,UP>"]], &[])
+        .expect(&[(ACROSS, "no_live_port b")]);
 }
 
 #[test]

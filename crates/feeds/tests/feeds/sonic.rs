@@ -3,6 +3,7 @@
 use hopcheck_feeds::Format;
 use serde_json::{Value, json};
 
+use crate::reserves::delete;
 use crate::{Model, frr, with};
 
 const BY_DEFAULT: &str = "delivered s:Ethernet8";
@@ -97,8 +98,13 @@ fn a_backup_has_no_effect_while_a_primary_is_up() {
 
     let shut = |route, port| switch(route, json!({})).with_port_down("s", port);
     shut(primaries("1"), "Ethernet0").expect(&[("s 10.1.0.1", "unknown")]);
+    shut(primaries("1"), "Ethernet0")
+        .after_on("s", &delete("0.0.0.0/0"))
+        .expect(&[("s 10.1.0.1", "unknown")]);
     shut(primaries("1"), "Ethernet4").expect(&[("s 10.1.0.1", BY_0)]);
-    shut(by(&[0]), "Ethernet0").expect(&[("s 10.1.0.1", "no_live_port s")]);
+    shut(by(&[0]), "Ethernet0")
+        .after_on("s", &delete("0.0.0.0/0"))
+        .expect(&[("s 10.1.0.1", "no_live_port s")]);
 }
 
 #[test]
@@ -125,4 +131,19 @@ fn frrs_dump_shows_what_the_chip_lacks() {
     let managed = json!({"nexthops": [{"ip": "192.0.2.1", "interfaceName": "eth0", "fib": true}]});
     Model::new(Format::Sonic, &[("s/routes.json", &frr::rib_with(managed))])
         .expect(&[("s 10.1.0.1", "delivered s:a")]);
+}
+
+#[test]
+fn deleting_a_route_is_in_doubt_if_a_floating_one_is_configured() {
+    for (distance, wanted) in [("200", "unknown"), ("0", BY_DEFAULT)] {
+        switch(by(&[0]), json!({"STATIC_ROUTE|default|10.1.0.0/16": {"distance": distance}}))
+            .after_on("s", &delete("10.1.0.0/16"))
+            .expect(&[("s 10.1.0.1", wanted)]);
+    }
+}
+
+#[test]
+fn so_is_a_shut_whose_routes_fall_to_the_default() {
+    let shut = switch(by(&[0]), json!({})).with_port_down("s", "Ethernet0");
+    shut.expect(&[("s 10.1.0.1", "unknown"), ("s 10.2.0.1", BY_DEFAULT)]);
 }

@@ -14,6 +14,9 @@ pub struct PendingInstall {
     /// The hash of its sender's name.
     pub sender: u64,
     pub writes: SmallVec<[Write; 1]>,
+    /// The change whose inverse it is.
+    pub undoes: Option<Seq>,
+    pub since_us: u64,
     pub deadline_us: u64,
     pub setback: Option<Box<Setback>>,
     pub facts: Facts,
@@ -31,7 +34,8 @@ pub struct Write {
 /// What has happened to a change since it was recorded. This is a stored format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Facts {
-    /// Its sender has begun to wait for it.
+    /// Its sender has begun to wait for it, and no resync has come since. Or it is the rollback of a
+    /// change that has been confirmed since.
     pub is_awaited: bool,
     pub was_clear: bool,
     /// A report has given one of its rules another value since it was clear.
@@ -39,6 +43,9 @@ pub struct Facts {
     pub is_rollback: bool,
     /// A rollback has left it some rules. So its own inverse has to take that change back too.
     pub follows_a_rollback: bool,
+    /// A leader of 0.7.0, which notes nothing here, has had it. It is stored apart.
+    #[serde(skip)]
+    pub may_have_been_clear: bool,
 }
 
 /// Why a change's verdict can't be relied on. This is a stored format.
@@ -63,8 +70,8 @@ pub enum Setback {
 impl PendingInstall {
     /// One of which nothing else is known.
     pub fn named(switch: SwitchId, seq: Seq) -> Self {
-        let (sender, writes, deadline_us, setback, facts) = Default::default();
-        Self { switch, seq, sender, writes, deadline_us, setback, facts }
+        let (sender, writes, undoes, since_us, deadline_us, setback, facts) = Default::default();
+        Self { switch, seq, sender, writes, undoes, since_us, deadline_us, setback, facts }
     }
 
     pub fn of(change: &Change) -> Self {
@@ -75,7 +82,13 @@ impl PendingInstall {
             _ => None,
         });
         let writes = writes_of(change).chain(shut).collect();
-        Self { sender: hash(&change.sender), writes, ..Self::named(change.switch, change.seq) }
+        let undoes = super::steps::note_of(change).map(|it| it.undoes);
+        Self {
+            sender: hash(&change.sender),
+            writes,
+            undoes,
+            ..Self::named(change.switch, change.seq)
+        }
     }
 
     pub fn has_the_sender_of(&self, change: &Change) -> bool {
@@ -86,7 +99,7 @@ impl PendingInstall {
 impl Facts {
     /// Whether its sender is known to have had no leave to install it.
     pub fn was_held_back(self) -> bool {
-        self.is_awaited && !self.was_clear
+        self.is_awaited && !self.was_clear && !self.may_have_been_clear
     }
 
     /// Whether the switch may lack the values that its inverse brings back, even if it isn't installed.

@@ -34,6 +34,7 @@ use self::stored::Checkpoint;
 pub use self::stored::InheritedInstalls;
 use self::table::Clearance;
 pub use self::table::{INSTALL_WITHIN_US, InstallTable};
+use self::uninstalled::LoggedRetractions;
 pub use self::uninstalled::{Uninstalled, UninstalledChange};
 use crate::{Blob, Blobs, Lookup, Memory, Pending, View};
 
@@ -48,6 +49,9 @@ const LONGEST_TICK_US: u64 = 1_000_000;
 pub struct Installs<T> {
     table: InstallTable,
     overtaking: Overtaking,
+    logged_retractions: LoggedRetractions,
+    /// The inverses, about to be placed, whose senders haven't said that nothing was installed.
+    pub(crate) unsure_undos: Vec<(SwitchId, Seq)>,
     /// Until it is asked for.
     inherited: Option<InheritedInstalls>,
     /// What has happened while the table is being read from the ledger.
@@ -69,6 +73,8 @@ enum Event<T> {
         narrowed: Option<Footprint>,
         is_gated: bool,
         has_agent: bool,
+        /// An undo by a change's own sender doesn't say that the change wasn't installed.
+        is_unsure: bool,
     },
     LoggedAsRollback(Position),
     Request {
@@ -84,6 +90,8 @@ enum Event<T> {
 pub struct InstallOutput<T> {
     pub blobs: Vec<Blob>,
     pub answers: Vec<(T, InstallAnswer)>,
+    /// Make these blind first: each has installed a change that the record no longer has.
+    pub unrecorded: Vec<SwitchId>,
     /// It needs nothing that is yet to be committed.
     pub lookup: Option<Lookup>,
 }
@@ -94,6 +102,8 @@ impl<T> Installs<T> {
         Self {
             table: InstallTable::default(),
             overtaking: Overtaking::default(),
+            logged_retractions: LoggedRetractions::read(blobs, last),
+            unsure_undos: Vec::new(),
             backlog: inherited.is_some().then(Vec::new),
             inherited,
             waiting: HashMap::default(),
@@ -153,15 +163,20 @@ impl<T> Installs<T> {
     ) -> Vec<Blob> {
         let mut blobs = Vec::new();
         let has_agent = step.changes.iter().any(|it| agents.confirms(it.switch, view));
+        let is_own =
+            |it: &mut _| step.changes.first().is_some_and(|own| (own.switch, own.seq) == *it);
+        let is_unsure = self.unsure_undos.extract_if(.., is_own).count() > 0 || has_agent;
         if !is_gated && untimed_inverses(&step).next().is_some() {
             // While the table is being read, every inverse looks like a rollback.
-            if self.table.kind_of(&step, has_agent) == StepKind::Rollback {
+            if self.table.kind_of(&step, is_unsure) == StepKind::Rollback {
                 blobs.extend(self.first_checkpoint(Position(0)).into_iter().flatten());
                 blobs.push(stored::write_rollback(position));
                 self.handle(Event::LoggedAsRollback(position));
             }
         }
-        self.handle(Event::Placed { position, step, narrowed, is_gated, has_agent });
+        self.handle(Event::Placed { position, step, narrowed, is_gated, has_agent, is_unsure });
+        self.overtaking.follow(&mut self.table, agents, view);
+        blobs.append(&mut self.logged_retractions.unlogged);
         blobs
     }
 
@@ -188,9 +203,11 @@ impl<T> Installs<T> {
         self.table.confirm_through(progress.switch, seq);
     }
 
-    pub(crate) fn handle_rebuilt(&mut self, table: InstallTable) {
+    pub(crate) fn handle_rebuilt(&mut self, table: InstallTable, agents: &Pending, view: &View<T>) {
         self.table = table;
+        self.overtaking.follow(&mut self.table, agents, view);
         self.backlog.take().into_iter().flatten().for_each(|event| self.handle(event));
+        self.overtaking.inherit(&mut self.table, agents, view);
     }
 
     /// What to log ahead of a gated step. In a log with no checkpoint, a new leader takes nothing to be pending.
@@ -213,6 +230,11 @@ impl<T> Installs<T> {
         let (network, now_us) = (view.network, view.now_us);
         let elapsed_us = now_us - std::mem::replace(&mut self.now_us, now_us);
         self.table.handle_elapsed(elapsed_us.min(LONGEST_TICK_US), |it| agents.confirms(it, view));
+        self.overtaking.follow(&mut self.table, agents, view);
+        let mut unrecorded = std::mem::take(&mut self.table.unrecorded);
+        // A switch's own source reports whatever lands.
+        unrecorded
+            .retain(|&it| !agents.may_confirm(it, view) && !view.sequencer.reports_progress(it));
         for (id, clearance) in self.table.ended_waits.drain(..) {
             let answer = match clearance {
                 Clearance::Clear => InstallAnswer::Clear,
@@ -223,13 +245,14 @@ impl<T> Installs<T> {
             let askers = self.waiting.remove(&id).into_iter().flatten();
             self.answers.extend(askers.map(|it| (it, answer.clone())));
         }
-        let blobs = if self.is_checkpoint_due(last) {
+        let mut blobs = if self.is_checkpoint_due(last) {
             self.take_checkpoint(last)
         } else {
             stored::take_new_facts(&mut self.table)
         };
+        blobs.append(&mut self.logged_retractions.unlogged);
         let lookup = self.inherited.take().map(Lookup::Installs);
-        InstallOutput { blobs, answers: std::mem::take(&mut self.answers), lookup }
+        InstallOutput { blobs, answers: std::mem::take(&mut self.answers), unrecorded, lookup }
     }
 
     fn handle(&mut self, event: Event<T>) {
@@ -237,11 +260,14 @@ impl<T> Installs<T> {
             return backlog.push(event);
         }
         match event {
-            Event::Placed { position, step, narrowed, is_gated, has_agent } => {
+            Event::Placed { position, step, narrowed, is_gated, has_agent, is_unsure } => {
                 let kind =
-                    if is_gated { StepKind::Gated } else { self.table.kind_of(&step, has_agent) };
+                    if is_gated { StepKind::Gated } else { self.table.kind_of(&step, is_unsure) };
                 if !is_gated {
                     self.table.note_retraction(position, &step, has_agent);
+                }
+                if self.table.retractions.back().is_some_and(|it| it.0 == position) {
+                    self.logged_retractions.insert(position);
                 }
                 self.table.handle_step(position, &step, narrowed.as_ref(), kind);
             }
@@ -258,8 +284,15 @@ impl<T> Installs<T> {
                         self.answers.push((asker, InstallAnswer::NotPending));
                     }
                     (InstallStage::Installed, id) => {
-                        id.into_iter().for_each(|id| self.table.confirm(id));
+                        match id {
+                            Some(id) => self.table.confirm(id),
+                            None => self.table.confirm_ended(switch, seq),
+                        }
                         self.confirming.push(asker);
+                    }
+                    (InstallStage::Withheld, id) => {
+                        id.into_iter().for_each(|id| self.table.withhold(id));
+                        self.answers.push((asker, InstallAnswer::NotPending));
                     }
                 }
             }

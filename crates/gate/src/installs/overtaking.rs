@@ -1,22 +1,34 @@
 //! Reports that may have been installed before a pending change which their verdicts counted on.
 //!
-//! Nobody has judged the state in between. The pending change's agent tells whether there was one: its
-//! progress passes the report's time, and either confirms the change or doesn't.
+//! Nobody has judged the state in between. The change's agent tells until when it was uninstalled, and that
+//! time is kept for the rewind window, since the report may come later. A report that can't be told is unchecked.
+//!
+//! Reports are decided in their order, so one stored position says which a new leader needn't look at again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use foldhash::HashMap;
-use hopcheck_model::{Footprint, Position, Seq, SwitchId};
+use hopcheck_model::{Footprint, Op, Position, Seq, Step, SwitchId, Written};
 use hopcheck_order::Progress;
+use smallvec::SmallVec;
 
 use super::Installs;
-use super::overlaps::ChangeId;
-use crate::Pending;
+use super::overlaps::{ChangeId, OverlapMap};
+use super::table::InstallTable;
+use crate::blobs::{self, Blob};
+use crate::{Pending, View};
 
-/// Any further report is unchecked at once.
-const MOST_OPEN: usize = 100_000;
-/// A report is held against so many of the pending changes that it overlaps, from the latest.
-const MOST_LOOKED_AT: usize = 16;
-/// An agent amid a burst confirms a change only once its reports are acknowledged, which may take this long.
+/// The position of the last report that was called unchecked.
+pub const TOLD: &str = "gate.overtaken";
+/// Past this many reports, the oldest is unchecked at once.
+pub const MOST_OPEN: usize = 100_000;
+/// So is one that overlaps more changes of its time than this.
+const MOST_LOOKED_AT: usize = 256;
+/// How long an agent may take to confirm an install. Amid a burst, its reports have to be acknowledged first.
+const QUIET_LAG_US: u64 = 100_000;
 const BUSY_LAG_US: u64 = 1_000_000;
+/// How long a silent agent is waited for.
+const PATIENCE_US: u64 = 5_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct TimedReport {
@@ -28,23 +40,172 @@ pub struct TimedReport {
 
 #[derive(Default)]
 pub struct Overtaking {
-    /// By the pending change's switch, each with that change's `seq`.
-    open: HashMap<SwitchId, Vec<(Seq, TimedReport)>>,
-    count: usize,
-    unchecked: Vec<TimedReport>,
+    changes: OverlapMap<WatchedChange>,
+    /// Those that their agents have yet to confirm.
+    unconfirmed: BTreeSet<ChangeId>,
+    by_seq: BTreeMap<(SwitchId, Seq), ChangeId>,
+    /// Some that have ended otherwise, each with its time.
+    ended: VecDeque<(u64, ChangeId)>,
+    confirmed: VecDeque<Confirmed>,
+    agents: HashMap<SwitchId, Heard>,
+    reports: VecDeque<OpenReport>,
+    /// These wait for a new leader's table.
+    unmatched: Vec<(TimedReport, Footprint)>,
+}
+
+/// A change of a switch with an agent, which is pending or lately was.
+struct WatchedChange {
+    switch: SwitchId,
+    seq: Seq,
+    /// An earlier report is judged without it, by a rewind.
+    placed_us: u64,
+    /// No later report has overtaken it.
+    until_us: u64,
+}
+
+struct Confirmed {
+    id: ChangeId,
+    /// The highest `until_us` so far.
+    latest_us: u64,
+    /// The lowest id from here on.
+    first: ChangeId,
+}
+
+#[derive(Default)]
+struct Heard {
+    /// What the agent hasn't confirmed was uninstalled then.
+    time_us: u64,
+    is_busy: bool,
+}
+
+struct OpenReport {
+    report: TimedReport,
+    due_us: u64,
+    /// The changes that it may have overtaken. None are listed if there are too many.
+    changes: SmallVec<[ChangeId; 1]>,
+}
+
+impl TimedReport {
+    /// For a step of reports. One that only declares something, or casts doubt, alters no path.
+    pub fn of(position: Position, step: &Step) -> Option<Self> {
+        let mut altering = step.changes.iter().filter(|it| it.ops.iter().any(is_installed));
+        altering.find_map(|it| {
+            let at_us = it.time_us?.max(0) as u64;
+            Some(Self { position, switch: it.switch, seq: it.seq, at_us })
+        })
+    }
+}
+
+fn is_installed(op: &Op) -> bool {
+    use Written::{Interfaces, Local, Premise, Unmodelled};
+    !matches!(op.written(), Some(Interfaces | Local(_) | Premise(_) | Unmodelled(_)))
 }
 
 impl Overtaking {
-    pub fn handle_progress(&mut self, progress: &Progress, installed: Seq) {
-        let Some(open) = self.open.get_mut(&progress.switch) else { return };
-        let lag_us = if progress.is_quiet { 0 } else { BUSY_LAG_US };
-        let is_decided = |(seq, it): &mut (Seq, TimedReport)| {
-            *seq <= installed || it.at_us + lag_us <= progress.time_us
-        };
-        for (seq, report) in open.extract_if(.., is_decided) {
-            self.count -= 1;
-            self.unchecked.extend((seq > installed).then_some(report));
+    /// Takes in the changes that the table has gained, widened or ended.
+    pub fn follow<T>(&mut self, table: &mut InstallTable, agents: &Pending, view: &View<T>) {
+        let (sequencer, now_us) = (view.sequencer, view.sequencer.present_us());
+        for id in table.altered.drain(..).filter(|_| agents.has_any()) {
+            match (table.changes.get(id), self.changes.get_mut(id)) {
+                (Some((Footprint::Everything, _)), Some(_)) => _ = self.changes.widen(id),
+                (Some((footprint, it)), None) if agents.may_confirm(it.switch, view) => {
+                    let placed_us = sequencer.reached_us().saturating_sub(sequencer.near_us());
+                    let (switch, seq, until_us) = (it.switch, it.seq, u64::MAX);
+                    let change = WatchedChange { switch, seq, placed_us, until_us };
+                    self.changes.insert(id, footprint.clone(), change);
+                    self.unconfirmed.insert(id);
+                    self.by_seq.insert((switch, seq), id);
+                }
+                (None, Some(change)) if change.until_us == u64::MAX => {
+                    change.until_us = now_us;
+                    self.ended.push_back((now_us, id));
+                }
+                _ => {}
+            }
         }
+        while let Some((ended_us, id)) = self.ended.pop_front_if(|it| it.0 + PATIENCE_US < now_us) {
+            self.confirm(id, ended_us);
+        }
+        let oldest_us = sequencer.reached_us().saturating_sub(sequencer.rewind_us() + PATIENCE_US);
+        let oldest_us = self.reports.front().map_or(oldest_us, |it| it.report.at_us.min(oldest_us));
+        while let Some(old) = self.confirmed.pop_front_if(|it| it.latest_us < oldest_us) {
+            self.changes.remove(old.id);
+        }
+    }
+
+    /// The same for a new leader's table, and the reports that have waited for it.
+    pub fn inherit<T>(&mut self, table: &mut InstallTable, agents: &Pending, view: &View<T>) {
+        self.follow(table, agents, view);
+        for &id in &self.unconfirmed {
+            self.changes.get_mut(id).expect("it is watched").placed_us = 0;
+        }
+        let unmatched = std::mem::take(&mut self.unmatched);
+        for (report, footprint) in std::mem::take(&mut table.timed).into_iter().chain(unmatched) {
+            self.open(report, || footprint, view.now_us);
+        }
+    }
+
+    pub fn handle_progress(&mut self, progress: &Progress, installed: Seq) {
+        let heard = self.agents.entry(progress.switch).or_default();
+        let was_busy = std::mem::replace(&mut heard.is_busy, !progress.is_quiet);
+        let before = |lag_us| progress.time_us.saturating_sub(lag_us).max(heard.time_us);
+        let until_us = before(if was_busy || heard.is_busy { BUSY_LAG_US } else { QUIET_LAG_US });
+        heard.time_us = before(if heard.is_busy { BUSY_LAG_US } else { 0 });
+        let seqs = (progress.switch, Seq(0))..=(progress.switch, installed);
+        while let Some((_, &id)) = self.by_seq.range(seqs.clone()).next() {
+            self.confirm(id, until_us);
+        }
+    }
+
+    fn confirm(&mut self, id: ChangeId, until_us: u64) {
+        let Some(&first) = self.unconfirmed.first() else { return };
+        if let Some(change) = self.changes.get_mut(id).filter(|_| self.unconfirmed.remove(&id)) {
+            self.by_seq.remove(&(change.switch, change.seq));
+            change.until_us = change.until_us.min(until_us);
+            let latest_us = self.confirmed.back().map_or(0, |it| it.latest_us).max(change.until_us);
+            self.confirmed.push_back(Confirmed { id, latest_us, first });
+        }
+    }
+
+    fn open(&mut self, report: TimedReport, footprint: impl FnOnce() -> Footprint, now_us: u64) {
+        let later = self.confirmed.partition_point(|it| it.latest_us < report.at_us);
+        let first = self.confirmed.get(later).map(|it| &it.first).or(self.unconfirmed.first());
+        let Some(&first) = first else { return };
+        let footprint = footprint();
+        if footprint == Footprint::Routes(Default::default()) {
+            return;
+        }
+        let before = |id: ChangeId| self.changes.last_overlapping(&footprint, first..id.max(first));
+        let mut overlapping =
+            std::iter::successors(before(ChangeId::first_at(report.position)), |&id| before(id));
+        let is_of_its_time = |&id: &_| {
+            self.changes
+                .get(id)
+                .is_some_and(|(_, it)| (it.placed_us..=it.until_us).contains(&report.at_us))
+        };
+        let mut changes =
+            SmallVec::from_iter(overlapping.by_ref().take(MOST_LOOKED_AT).filter(is_of_its_time));
+        if overlapping.next().is_some() {
+            changes.clear();
+        } else if changes.is_empty() {
+            return;
+        }
+        self.reports.push_back(OpenReport { report, due_us: now_us + PATIENCE_US, changes });
+    }
+
+    /// `None` while some agent has yet to say.
+    fn has_overtaken(&self, OpenReport { report, changes, .. }: &OpenReport) -> Option<bool> {
+        let mut answer = Some(changes.is_empty());
+        for id in changes {
+            let change = self.changes.get(*id).filter(|it| report.at_us <= it.1.until_us);
+            let Some((_, change)) = change else { continue };
+            let heard_us = self.agents.get(&change.switch).map(|it| it.time_us);
+            if !self.unconfirmed.contains(id) || Some(report.at_us) <= heard_us {
+                return Some(true);
+            }
+            answer = None;
+        }
+        answer
     }
 }
 
@@ -56,29 +217,26 @@ impl<T> Installs<T> {
         footprint: impl FnOnce() -> Footprint,
         agents: &Pending,
     ) {
-        if self.table.changes.is_empty() || !agents.has_any() {
-            return;
-        }
-        let (table, footprint) = (&self.table, footprint());
-        if footprint == Footprint::Routes(Default::default()) {
-            return;
-        }
-        let before = |id| table.changes.last_overlapping(&footprint, ChangeId::MIN..id);
-        let overlapping =
-            std::iter::successors(before(ChangeId::first_at(report.position)), |&id| before(id));
-        let mut changes = overlapping.take(MOST_LOOKED_AT).map(|id| &table.get(id).1);
-        let Some(change) = changes.find(|it| agents.has_had_an_agent(it.switch)) else { return };
-        let Overtaking { open, count, unchecked } = &mut self.overtaking;
-        if *count < MOST_OPEN {
-            *count += 1;
-            open.entry(change.switch).or_default().push((change.seq, report));
-        } else {
-            unchecked.push(report);
+        match self.backlog {
+            _ if !agents.has_any() => {}
+            Some(_) => self.overtaking.unmatched.push((report, footprint())),
+            None => self.overtaking.open(report, footprint, self.now_us),
         }
     }
 
-    /// The reports through this position that were installed before a change in their cut.
-    pub fn take_unchecked(&mut self, through: Position) -> Vec<TimedReport> {
-        self.overtaking.unchecked.extract_if(.., |it| it.position <= through).collect()
+    /// The reports through this position that were installed before a change in their cut, and what to
+    /// log once they have been told.
+    pub fn take_unchecked(&mut self, through: Position) -> Option<(Vec<TimedReport>, Blob)> {
+        let (own, mut unchecked) = (&mut self.overtaking, Vec::new());
+        while let Some(open) = own.reports.front().filter(|it| it.report.position <= through) {
+            let is_due = open.due_us <= self.now_us || own.reports.len() > MOST_OPEN;
+            let Some(is_unchecked) = own.has_overtaken(open).or(is_due.then_some(true)) else {
+                break;
+            };
+            unchecked.extend(is_unchecked.then_some(open.report));
+            own.reports.pop_front();
+        }
+        let told = blobs::write(TOLD, &unchecked.last()?.position);
+        Some((unchecked, told))
     }
 }

@@ -5,9 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Change, Footprint, Position, Seq, Step, SwitchId, Target, Targets, UndoNote};
 
+use serde::Deserialize;
+
 use super::change::{PendingInstall, Setback, Write, writes_of};
 use super::overlaps::ChangeId;
 use super::table::{Clearance, InstallTable};
+
+/// Of the changes that were rolled back while they were clear.
+const MOST_UNDONE: usize = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StepKind {
@@ -26,6 +31,17 @@ pub fn note_of(change: &Change) -> Option<UndoNote> {
 pub fn untimed_inverses(step: &Step) -> impl Iterator<Item = (&Change, Seq)> {
     let untimed = step.changes.iter().filter(|it| it.time_us.is_none());
     untimed.filter_map(|it| Some((it, note_of(it)?.undoes)))
+}
+
+/// Whether a proxy has sent it, which reports nothing of a switch while an install of its own may land.
+fn is_a_proxys(report: &Change) -> bool {
+    #[derive(Deserialize)]
+    struct Note {
+        proxy: Option<String>,
+        controller: Option<std::net::SocketAddr>,
+    }
+    let note = report.meta.as_ref().and_then(|it| serde_json::from_str::<Note>(it.json()).ok());
+    note.is_some_and(|it| it.controller.is_some() || it.proxy.is_some_and(|it| it == "resync"))
 }
 
 impl InstallTable {
@@ -126,10 +142,8 @@ impl InstallTable {
         }
     }
 
-    /// The switch's overdue changes, whose rules a new leader doesn't know.
     fn unread_of(&self, switch: SwitchId) -> impl Iterator<Item = ChangeId> {
-        let all = self.of_switch(switch, 0..=u64::MAX).take_while(|_| !self.overdue.is_empty());
-        all.filter(|&id| self.overdue.get(id).is_some())
+        self.unread.range((switch, ChangeId::MIN)..(switch, ChangeId::MAX)).map(|it| it.1)
     }
 
     /// A step that brings a target, or has a switch followed, entangles the pending changes that write
@@ -201,6 +215,12 @@ impl InstallTable {
             self.note(id, |it| it.follows_a_rollback = true);
         }
         if let Some(id) = self.id_of(switch, note.undoes) {
+            if may_be_installed && self.get(id).1.facts.was_clear {
+                if self.undone_while_clear.len() >= MOST_UNDONE {
+                    self.undone_while_clear.clear();
+                }
+                self.undone_while_clear.insert((switch, note.undoes));
+            }
             self.set_back(id, &self.get(id).0.clone(), setback);
             return self.end(id, Clearance::Denied(setback));
         }
@@ -222,7 +242,8 @@ impl InstallTable {
     }
 
     /// The pending changes whose rules a report writes stay pending, since they may have others. Only a
-    /// resync ends them, and not an agent's, which keeps the pending values.
+    /// resync ends them, and not an agent's, which keeps the pending values. One whose sender may be
+    /// installing it just now has the rest of its time.
     fn handle_report(&mut self, report: &Change, note: Option<UndoNote>) {
         let earlier = || self.of_switch(report.switch, 0..=report.seq.0);
         if earlier().next().is_none() {
@@ -237,20 +258,35 @@ impl InstallTable {
             table.writers_of(rule).rev().take_while(move |it| !is_restored(it)).map(|it| it.0)
         };
         let is_whole = report.ops.iter().any(|op| op.written().is_none());
+        let may_be_written = |&id: &ChangeId| {
+            let own = id..ChangeId { index: id.index + 1, ..id };
+            !report.ops.is_empty()
+                && self.changes.last_overlapping(&Footprint::of(&report.ops), own).is_some()
+        };
+        let unread = Vec::from_iter(
+            self.unread_of(report.switch).filter(|it| note.is_none() && may_be_written(it)),
+        );
         let overwritten: BTreeSet<_> = match is_whole {
             true => earlier().collect(),
-            false => writes_of(report).flat_map(overwritten_by).collect(),
+            false => writes_of(report).flat_map(overwritten_by).chain(unread).collect(),
         };
         let values = writes_of(report).take_while(|_| !overwritten.is_empty());
         let values = values.map(|it| (it.rule, it.value)).collect();
+        let is_a_proxys = !overwritten.is_empty() && is_a_proxys(report);
         for id in overwritten {
             let (footprint, change) = self.get(id);
             let setback = Setback::Overwritten { switch: change.switch, seq: change.seq };
             self.set_back(id, &footprint.clone(), setback);
             self.deny(id, setback);
-            self.compare(id, &values, is_whole);
+            if !is_a_proxys {
+                self.compare(id, &values, is_whole);
+            }
             if report.may_skip() && !report.is_an_agents_resync() {
-                self.end(id, Clearance::Denied(setback));
+                let is_in_time = self.overdue.get(id).is_none();
+                match self.get(id).1.facts.may_land_unrecorded() && is_in_time && !is_a_proxys {
+                    true => self.note(id, |it| it.is_awaited = false),
+                    false => self.end(id, Clearance::Denied(setback)),
+                }
             }
         }
     }

@@ -4,8 +4,8 @@
 //! altered pages and the [`Checkpoint`] are logged as one entry. A new leader replays the later steps.
 //!
 //! What no step tells can't wait for a checkpoint. That a step is a rollback is logged ahead of it, and
-//! a change's [`Facts`] ahead of any answer, in small pages of their own. Those also hold all that is
-//! needed of an overdue change, which may outlast its step.
+//! a change's [`Facts`] ahead of any answer, in small pages of their own. Those also say which
+//! change each is, since retention may drop its step.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -16,18 +16,25 @@ use serde::{Deserialize, Serialize};
 
 use super::change::{Facts, PendingInstall, Setback};
 use super::overlaps::ChangeId;
+use super::overtaking::{self, TimedReport};
 use super::steps::StepKind;
 use super::table::InstallTable;
 use crate::blobs::{self, Blob, Blobs};
 use crate::memory::Memory;
 
 const CHECKPOINT: &str = "gate.installs";
+/// It follows the checkpoint, unless a leader of 0.7.0 took that.
+const KEEPS_FACTS: bool = true;
 const PAGES: &str = "gate.installs.";
 const PAGE_POSITIONS: u64 = 4096;
 const FACTS: &str = "gate.install-facts.";
 const FACTS_A_PAGE: u64 = 128;
 /// An overdue change with more routes is stored as overlapping everything, since its page is often rewritten.
 const MOST_STORED_ROUTES: usize = 32;
+/// The same for one in time, of which there are many more.
+const MOST_ROUTES_IN_TIME: usize = 1;
+/// A new leader reads the rules of so many overdue changes, if they have no more than so many each.
+const MOST_READ: usize = 256;
 const ROLLBACKS: &str = "gate.rollbacks.";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -57,6 +64,15 @@ struct StoredFacts {
     index: u32,
     facts: Facts,
     overdue: Option<(SwitchId, Seq, Footprint)>,
+}
+
+/// The rest of a page of facts. Earlier pages end before it.
+#[derive(Default, Serialize, Deserialize)]
+struct MoreFacts {
+    /// One for each change that isn't overdue.
+    names: Vec<(SwitchId, Seq, Footprint)>,
+    /// Indexes in the page.
+    may_have_been_clear: Vec<usize>,
 }
 
 /// Where the log differs from the table. The sets name pages.
@@ -106,7 +122,7 @@ impl Checkpoint {
         let facts = facts.map(|&page| write_facts(table, page));
         let rollbacks =
             unstored.rollbacks.iter().map(|it| (format!("{ROLLBACKS}{it}").into(), None));
-        let own = blobs::write(CHECKPOINT, &checkpoint);
+        let own = blobs::write(CHECKPOINT, &(checkpoint, KEEPS_FACTS));
         (checkpoint, pages.chain(facts).chain(rollbacks).chain([own]).collect())
     }
 }
@@ -158,23 +174,29 @@ fn write_facts(table: &InstallTable, ChangeId { position, index }: ChangeId) -> 
     let changes = ids.filter_map(|id| Some((id, &table.changes.get(id)?.1)));
     let changes =
         changes.filter(|it| it.1.facts != Facts::default() || table.overdue.get(it.0).is_some());
+    let named = |id, most_routes| match table.get(id) {
+        (Footprint::Routes(all), it) if all.len() > most_routes => {
+            (it.switch, it.seq, Footprint::Everything)
+        }
+        (footprint, it) => (it.switch, it.seq, footprint.clone()),
+    };
+    let in_time = changes.clone().filter(|it| table.overdue.get(it.0).is_none());
+    let in_time = Vec::from_iter(in_time.map(|it| named(it.0, MOST_ROUTES_IN_TIME)));
     let all = Vec::from_iter(changes.map(|(id, change)| StoredFacts {
         position: id.position,
         index: id.index,
         facts: change.facts,
-        overdue: table.overdue.get(id).map(|(footprint, ())| match footprint {
-            Footprint::Routes(all) if all.len() <= MOST_STORED_ROUTES => {
-                (change.switch, change.seq, footprint.clone())
-            }
-            _ => (change.switch, change.seq, Footprint::Everything),
-        }),
+        overdue: table.overdue.get(id).map(|_| named(id, MOST_STORED_ROUTES)),
     }));
     let name = format!("{FACTS}{}.{index}", position.0);
-    if all.is_empty() { (name.into(), None) } else { blobs::write(&name, &all) }
+    let may_have_been_clear =
+        (0..all.len()).filter(|&it| all[it].facts.may_have_been_clear).collect();
+    let more = MoreFacts { names: in_time, may_have_been_clear };
+    if all.is_empty() { (name.into(), None) } else { blobs::write(&name, &(all, more)) }
 }
 
 /// Those whose names are this and a number, by that number.
-fn numbered(blobs: &Blobs, prefix: &str) -> BTreeMap<u64, Bytes> {
+pub fn numbered(blobs: &Blobs, prefix: &str) -> BTreeMap<u64, Bytes> {
     let number_of = |name: &str| name.strip_prefix(prefix)?.parse().ok();
     blobs.iter().filter_map(|(name, value)| Some((number_of(name)?, value.clone()))).collect()
 }
@@ -185,17 +207,21 @@ pub struct InheritedInstalls {
     checkpoint: Checkpoint,
     pages: BTreeMap<u64, Bytes>,
     facts: Vec<Bytes>,
+    are_facts_kept: bool,
     /// The steps after the checkpoint that were gated.
     gated_since: BTreeSet<Position>,
     /// Some may be of steps that were never committed.
     rollbacks: BTreeSet<Position>,
+    /// The reports through here that overtook an install have been told.
+    overtaking_told: Option<Position>,
     last: Position,
 }
 
 impl InheritedInstalls {
     /// For a log that ends at `last`. `None` if nothing was pending.
     pub(super) fn read(blobs: &Blobs, memory: &Memory, last: Position) -> Option<Self> {
-        let mut checkpoint = Checkpoint::read(blobs)?;
+        let (mut checkpoint, are_facts_kept): (Checkpoint, _) =
+            blobs::decode_extended(CHECKPOINT, blobs.get(CHECKPOINT)?);
         let (gated_since, are_all) = memory.gated_after(checkpoint.through);
         checkpoint.is_incomplete |= !are_all;
         let [pages, rollbacks] = [PAGES, ROLLBACKS].map(|it| numbered(blobs, it));
@@ -205,18 +231,44 @@ impl InheritedInstalls {
         let has_any = checkpoint.is_incomplete
             || pages.len() + rollbacks.len() + facts.len() + gated_since.len() > 0;
         let rollbacks = rollbacks.into_keys().map(Position).collect();
-        has_any.then_some(Self { checkpoint, pages, facts, gated_since, rollbacks, last })
+        let overtaking_told = blobs::read(blobs, overtaking::TOLD);
+        has_any.then_some(Self {
+            checkpoint,
+            pages,
+            facts,
+            are_facts_kept,
+            gated_since,
+            rollbacks,
+            overtaking_told,
+            last,
+        })
     }
 
     /// `read` is to show the steps at these positions, and say whether they are all retained.
     pub fn rebuild<E>(
         self,
-        read: impl FnOnce(RangeInclusive<Position>, &mut dyn FnMut(Position, &Step)) -> Result<bool, E>,
+        mut read: impl FnMut(
+            RangeInclusive<Position>,
+            &mut dyn FnMut(Position, &Step),
+        ) -> Result<bool, E>,
     ) -> Result<InstallTable, E> {
         let (mut table, mut stored) = (InstallTable::default(), self.stored());
         let through = self.checkpoint.through;
         let mut in_time = BTreeMap::new();
-        let pages = self.facts.iter().map(|page| blobs::decode::<Vec<_>>(FACTS, page));
+        let mut named = Vec::new();
+        let pages = self.facts.iter().map(|page| {
+            let (mut all, MoreFacts { names, may_have_been_clear }): (Vec<StoredFacts>, _) =
+                blobs::decode_extended(FACTS, page);
+            for (index, StoredFacts { facts, .. }) in all.iter_mut().enumerate() {
+                facts.may_have_been_clear =
+                    !self.are_facts_kept || may_have_been_clear.contains(&index);
+            }
+            let ids = all.iter().filter(|it| it.overdue.is_none());
+            named.extend(
+                ids.map(|it| ChangeId { position: it.position, index: it.index }).zip(names),
+            );
+            all
+        });
         for StoredFacts { position, index, facts, overdue } in pages.flatten() {
             let id = ChangeId { position, index };
             table.unstored.ended_facts.insert(facts_page_of(id));
@@ -226,11 +278,17 @@ impl InheritedInstalls {
             };
             // A leader of 0.7.0 ends a change without touching its facts.
             if stored.remove(&id).is_some() || position > through {
-                table.add_overdue(
-                    id,
-                    footprint,
-                    PendingInstall { facts, ..PendingInstall::named(switch, seq) },
-                );
+                let mut known = None;
+                if table.overdue.len() < MOST_READ {
+                    // It can do without, whatever the reason.
+                    _ = read(position..=position, &mut |_, step| {
+                        let own = step.changes.get(index as usize);
+                        known = own.filter(|it| it.ops.len() <= MOST_READ).map(PendingInstall::of);
+                    });
+                }
+                table.unread.extend(known.is_none().then_some((switch, id)));
+                let change = known.unwrap_or(PendingInstall::named(switch, seq));
+                table.add_overdue(id, footprint, PendingInstall { facts, ..change });
             }
         }
         let firsts = [
@@ -239,7 +297,24 @@ impl InheritedInstalls {
             self.rollbacks.range(through.next()..).next().copied(),
             (!table.overdue.is_empty()).then(|| through.next()),
         ];
+        named.retain(|(id, _)| stored.contains_key(id) || id.position > through);
+        named.sort_by_key(|it| it.0);
+        // For those whose steps retention has dropped.
+        let mut add_named_before = |position, table: &mut InstallTable| {
+            for (id, (switch, seq, footprint)) in
+                named.drain(..).filter(|it| it.0.position < position)
+            {
+                let facts = in_time[&id];
+                table.add(
+                    id,
+                    footprint,
+                    PendingInstall { facts, ..PendingInstall::named(switch, seq) },
+                );
+                table.unread.extend(table.id_of(switch, seq).map(|id| (switch, id)));
+            }
+        };
         let mut replay = |position, step: &Step| {
+            add_named_before(position, &mut table);
             if position <= through {
                 table.handle_stored_step(position, step, |id| stored.contains_key(&id));
             } else {
@@ -249,12 +324,22 @@ impl InheritedInstalls {
                 table.handle_step(position, step, None, self.kind_at(position));
             }
             let own = ChangeId::first_at(position)..ChangeId::first_at(position.next());
+            if Some(position) > self.overtaking_told
+                && table.timed.len() < overtaking::MOST_OPEN
+                && table.changes.range(own.clone()).next().is_none()
+                && let Some(report) = TimedReport::of(position, step)
+            {
+                let footprint = step.footprint();
+                let ahead = table.changes.last_overlapping(&footprint, ChangeId::MIN..own.start);
+                table.timed.extend(ahead.map(|_| (report, footprint)));
+            }
             in_time.range(own).for_each(|(&id, &facts)| table.note(id, |it| *it = facts));
         };
         let is_retained = match firsts.into_iter().flatten().min().filter(|&it| it <= self.last) {
             Some(first) => read(first..=self.last, &mut replay)?,
             None => true,
         };
+        add_named_before(self.last.next(), &mut table);
         for (id, setback) in stored.into_iter().filter_map(|(id, it)| Some((id, it?))) {
             table.deny(id, setback);
         }

@@ -13,6 +13,7 @@ use hopcheck_model::{Footprint, Name, Position, Seq, SwitchId};
 
 use super::change::{Facts, PendingInstall, Setback, shutting};
 use super::overlaps::{ChangeId, OverlapMap};
+use super::overtaking::TimedReport;
 use super::stored::Unstored;
 use super::uninstalled::UninstalledChange;
 
@@ -42,6 +43,18 @@ pub struct InstallTable {
     pub(super) unstored: Unstored,
     /// The changes that were taken back uninstalled, each after the position of the step that did it.
     pub(super) retractions: VecDeque<(Position, UninstalledChange)>,
+    /// The changes that have come, ended or been widened since this was last emptied.
+    pub(super) altered: Vec<ChangeId>,
+    /// The timed reports that a new leader has found behind changes which they overlap.
+    pub(super) timed: Vec<(TimedReport, Footprint)>,
+    /// Those whose rules a new leader doesn't know.
+    pub(super) unread: BTreeSet<(SwitchId, ChangeId)>,
+    /// The pending inverses, by the change that each takes back.
+    inverses: BTreeMap<(SwitchId, Seq), ChangeId>,
+    /// Changes that were rolled back while their senders had leave to install them.
+    pub(super) undone_while_clear: BTreeSet<(SwitchId, Seq)>,
+    /// The switches that have installed a change which the record no longer has.
+    pub(super) unrecorded: Vec<SwitchId>,
 }
 
 /// How a wait ends.
@@ -129,14 +142,33 @@ impl InstallTable {
 
     /// Takes a sender's word that it is installed.
     pub(super) fn confirm(&mut self, id: ChangeId) {
-        let (footprint, change) = self.get(id);
+        let &(ref footprint, PendingInstall { switch, seq, facts, .. }) = self.get(id);
         // Those behind it were judged without the values that the switch has now.
-        if change.facts.may_land_unrecorded() {
-            let setback = Setback::Overwritten { switch: change.switch, seq: change.seq };
-            self.set_back(id, &footprint.clone(), setback);
+        if facts.may_land_unrecorded() {
+            self.set_back(id, &footprint.clone(), Setback::Overwritten { switch, seq });
+            self.unrecorded.push(switch);
             self.unstored.is_urgent = true;
         }
         self.end(id, Clearance::Confirmed);
+    }
+
+    /// The same for one that isn't pending. If it has been undone, its inverse must really be installed.
+    pub(super) fn confirm_ended(&mut self, switch: SwitchId, seq: Seq) {
+        let inverse = self.inverses.get(&(switch, seq)).copied();
+        let may_be_last = inverse.is_none_or(|id| self.get(id).1.facts.was_clear);
+        if self.undone_while_clear.remove(&(switch, seq)) && may_be_last {
+            self.unrecorded.push(switch);
+        }
+        inverse.into_iter().for_each(|id| self.note(id, |it| it.is_awaited |= it.is_rollback));
+    }
+
+    /// Its sender has yet to be given its verdict, perhaps because of a line that waits for one of the
+    /// changes behind it. So those wait no longer than they otherwise would.
+    pub(super) fn withhold(&mut self, id: ChangeId) {
+        self.renew(id);
+        if self.get(id).1.since_us + INSTALL_WITHIN_US <= self.now_us {
+            self.deny_waiting_behind(id);
+        }
     }
 
     /// Takes an agent's word that the record has its router's values in place of those changes'. That
@@ -154,7 +186,7 @@ impl InstallTable {
         if self.ops + change.writes.len().max(1) > MOST_OPS {
             return self.note_untracked();
         }
-        change.deadline_us = self.now_us + INSTALL_WITHIN_US;
+        (change.since_us, change.deadline_us) = (self.now_us, self.now_us + INSTALL_WITHIN_US);
         change.setback = self.is_incomplete().then(|| Setback::Untracked.into());
         self.deadlines.push(Reverse((change.deadline_us, id)));
         self.insert(id, footprint, change);
@@ -173,6 +205,8 @@ impl InstallTable {
     fn insert(&mut self, id: ChangeId, footprint: Footprint, change: PendingInstall) {
         self.ops += change.writes.len().max(1);
         self.ids.insert((change.switch, change.seq), id);
+        self.inverses.extend(change.undoes.map(|it| ((change.switch, it), id)));
+        self.altered.push(id);
         self.writers.extend(change.writes.iter().map(|it| ((it.rule, id), it.value)));
         self.changes.insert(id, footprint, change);
     }
@@ -184,6 +218,9 @@ impl InstallTable {
         let was_overdue = self.overdue.remove(id).is_some();
         self.ops -= change.writes.len().max(1);
         self.ids.remove(&(change.switch, change.seq));
+        self.unread.remove(&(change.switch, id));
+        change.undoes.into_iter().for_each(|it| _ = self.inverses.remove(&(change.switch, it)));
+        self.altered.push(id);
         change.writes.iter().for_each(|it| _ = self.writers.remove(&(it.rule, id)));
         self.unstored.note_end(id, was_overdue || change.facts != Facts::default());
         self.wake_behind(id);
@@ -191,7 +228,7 @@ impl InstallTable {
 
     /// It overlaps every other change from now on.
     pub(super) fn widen(&mut self, id: ChangeId) {
-        self.changes.widen(id);
+        self.altered.extend(self.changes.widen(id).then_some(id));
         self.waiting.widen(id);
         if self.overdue.widen(id) {
             self.unstored.note_facts(id);
@@ -208,20 +245,23 @@ impl InstallTable {
     }
 
     fn expire(&mut self, id: ChangeId, has_agent: bool) {
+        self.deny_waiting_behind(id);
         let (footprint, change) = self.changes.get(id).expect("it is pending");
+        if change.facts.needs_evidence() || has_agent {
+            self.overdue.insert(id, footprint.clone(), ());
+            self.unstored.note_facts(id);
+        } else {
+            self.end(id, Clearance::Overdue);
+        }
+    }
+
+    fn deny_waiting_behind(&mut self, id: ChangeId) {
+        let (footprint, change) = self.get(id);
         let setback = Setback::OutOfTime { switch: change.switch, seq: change.seq };
         let later = ChangeId::first_at(id.position)..ChangeId::MAX;
         let behind =
             (!self.waiting.is_empty()).then(|| self.waiting.all_overlapping(footprint, later));
-        let is_watched = change.facts.needs_evidence() || has_agent;
-        if is_watched {
-            self.overdue.insert(id, footprint.clone(), ());
-            self.unstored.note_facts(id);
-        }
         behind.into_iter().flatten().for_each(|it| self.deny(it, setback));
-        if !is_watched {
-            self.end(id, Clearance::Overdue);
-        }
     }
 
     /// Denies every change whose verdict counted on this one, those of its own step too. A rollback was

@@ -81,3 +81,48 @@ fn an_overdue_change_outlasts_its_step_but_not_its_place_in_the_pages() {
         blobs.remove("gate.installs.0");
     }
 }
+
+#[test]
+fn a_change_that_is_waited_for_outlasts_its_step_too() {
+    let mut table = InstallTable::default();
+    let id = gate(&mut table, 1, 0..1);
+    table.wait_for(id);
+    let mut table = inherited(Checkpoint::take(&mut table, Position(9)).1);
+    assert!(table.overdue.is_empty());
+    table.handle_elapsed(INSTALL_WITHIN_US, |_| false);
+    assert_eq!((table.overdue.len(), table.id_of(SwitchId(1), Seq(1))), (1, Some(id)));
+}
+
+#[test]
+fn a_change_whose_step_is_gone_is_taken_to_be_overwritten_by_a_report_that_overlaps_it() {
+    let mut table = InstallTable::default();
+    let id = gate(&mut table, 1, 0..1);
+    table.wait_for(id);
+    let mut table = inherited(Checkpoint::take(&mut table, Position(9)).1);
+    let dst = Prefix::host(Family::V4, 0);
+    let report = Change::new(SwitchId(1), Seq(2), vec![Op::DeleteRoute { vrf: VrfId(0), dst }]);
+    table.handle_step(Position(10), &report.into(), None, StepKind::Report);
+    assert!(table.get(id).1.facts.may_land_unrecorded());
+}
+
+#[test]
+fn a_leader_of_0_7_0_may_have_cleared_a_change_that_was_held_back() {
+    for was_old in [false, true] {
+        let mut table = InstallTable::default();
+        let [_, id] = [1, 2].map(|at| gate(&mut table, at, 0..1));
+        table.wait_for(id);
+        let (checkpoint, mut logged) = Checkpoint::take(&mut table, Position(9));
+        logged.extend(was_old.then(|| crate::blobs::write("gate.installs", &checkpoint)));
+        logged.extend(Checkpoint::take(&mut inherited(logged.clone()), Position(9)).1);
+        assert_eq!(inherited(logged).get(id).1.facts.was_held_back(), !was_old);
+    }
+}
+
+/// By a leader that has none of the steps.
+fn inherited(logged: Vec<crate::Blob>) -> InstallTable {
+    let blobs =
+        crate::Blobs::from_iter(logged.into_iter().filter_map(|(name, it)| Some((name, it?))));
+    let memory = crate::Memory::new(&blobs, Position(9), 0);
+    let inherited = super::InheritedInstalls::read(&blobs, &memory, Position(9)).unwrap();
+    inherited.rebuild(|_, _| Ok::<_, ()>(false)).unwrap()
+}

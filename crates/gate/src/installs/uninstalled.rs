@@ -1,5 +1,7 @@
 //! What the record has, or has had, that the switches don't. Pages must rest on none of that.
 
+use std::collections::BTreeSet;
+
 use hopcheck_model::{Change, Footprint, Position, Step, SwitchId};
 use serde::Deserialize;
 
@@ -8,7 +10,11 @@ use super::change::writes_of;
 use super::overlaps::ChangeId;
 use super::steps::note_of;
 use super::table::InstallTable;
-use crate::{Pending, View};
+use crate::{Blob, Blobs, Pending, View, blobs};
+
+/// A position follows.
+const RETRACTED: &str = "gate.retracted.";
+const MOST_LOGGED: usize = 4096;
 
 /// Past this, the oldest count as real withdrawals.
 const MOST_RETRACTIONS: usize = 100_000;
@@ -28,6 +34,37 @@ pub struct UninstalledChange {
     pub footprint: Footprint,
     /// Its sender or its agent would have told of its install. Any other may well be installed.
     pub is_watched: bool,
+}
+
+/// The latest retractions, each logged ahead of its step until pages have taken it in.
+pub(super) struct LoggedRetractions {
+    positions: BTreeSet<Position>,
+    pub unlogged: Vec<Blob>,
+}
+
+impl LoggedRetractions {
+    /// For a log that ends at `last`.
+    pub fn read(blobs: &Blobs, last: Position) -> Self {
+        let positions =
+            super::stored::numbered(blobs, RETRACTED).into_keys().map(Position).collect();
+        let mut own = Self { positions, unlogged: Vec::new() };
+        own.forget(last.next()..);
+        own
+    }
+
+    pub fn insert(&mut self, position: Position) {
+        self.positions.insert(position);
+        self.unlogged.push(blobs::write(&format!("{RETRACTED}{}", position.0), &()));
+        if let Some(&first) = self.positions.first().filter(|_| self.positions.len() > MOST_LOGGED)
+        {
+            self.forget(..=first);
+        }
+    }
+
+    fn forget(&mut self, range: impl std::ops::RangeBounds<Position>) {
+        let gone = self.positions.extract_if(range, |_| true);
+        self.unlogged.extend(gone.map(|it| (format!("{RETRACTED}{}", it.0).into(), None)));
+    }
 }
 
 impl InstallTable {
@@ -77,7 +114,9 @@ fn is_a_correction(change: &Change) -> bool {
 impl<T> Installs<T> {
     /// The latest steps that only took back changes which were never installed.
     pub fn retractions(&self) -> Vec<Position> {
-        self.table.retractions.iter().map(|it| it.0).collect()
+        let own = self.table.retractions.iter().map(|it| it.0);
+        let first = own.clone().next().unwrap_or(Position(u64::MAX));
+        self.logged_retractions.positions.range(..first).copied().chain(own).collect()
     }
 
     /// `None` while a new leader is finding out. The caller has no more need of the steps through `known`.
@@ -90,6 +129,7 @@ impl<T> Installs<T> {
     ) -> Option<Uninstalled> {
         self.backlog.is_none().then_some(())?;
         self.table.retractions.retain(|it| it.0 > known);
+        self.logged_retractions.forget(..=known);
         let table = &self.table;
         let pending = table.changes.range(ChangeId::MIN..ChangeId::first_at(at.next()));
         let pending =

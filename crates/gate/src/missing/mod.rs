@@ -77,12 +77,12 @@ impl Missing {
     }
 
     pub fn is_nothing(&self) -> bool {
-        self.lack().is_none() && !self.is_restored
+        self.held.is_none() && self.debts.is_empty() && !self.is_restored
     }
 
     pub fn lack(&self) -> Option<Lack> {
         let gap = self.debts.last_gap().max(self.held);
-        gap.map(Lack::Seq).or((!self.debts.is_empty()).then_some(Lack::Ops))
+        gap.map(Lack::Seq).or(self.debts.iter().any(Owed::is_a_report).then_some(Lack::Ops))
     }
 
     /// These changes, which are no reports, are about to take the switch's next `seq`s. Says whether that is news.
@@ -130,6 +130,7 @@ impl Missing {
         match (self.debts.last_gap(), lost().next()) {
             _ if self.is_restored => (BlindCause::Restored, None),
             _ if lost().any(|it| it.seq.is_none()) => (BlindCause::Refused, None),
+            _ if lost().any(|it| !it.is_a_report()) => (BlindCause::Clash, Some(Seq(0))),
             _ if lost().any(|it| it.fingerprint.digest.is_none()) => (BlindCause::Clash, None),
             (Some(gap), _) => (BlindCause::Refused, Some(gap)),
             (None, Some(first)) => (BlindCause::Clash, first.seq),

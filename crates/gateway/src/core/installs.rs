@@ -57,6 +57,9 @@ impl Core {
     }
 
     pub fn handle_installs(&mut self, call: CallId, installs: Vec<Install>, stage: InstallStage) {
+        if stage == InstallStage::Withheld && !self.is_linked {
+            return;
+        }
         for Install { id, switch, seq } in installs {
             let Some(own) = self.calls.get_mut(&call).filter(|it| it.failure.is_none()) else {
                 return;
@@ -78,19 +81,25 @@ impl Core {
                     .insert(self.installs.last, OpenInstall { call, id, request });
                 continue;
             };
-            self.tell_of_install(call, id, InstallAnswer::Refused(problem));
+            self.tell_of_install(call, (id, stage), InstallAnswer::Refused(problem));
         }
     }
 
     pub(super) fn answer_installs(&mut self, answers: Vec<(Ticket, InstallAnswer)>) {
         for (ticket, answer) in answers {
-            if let Some(OpenInstall { call, id, .. }) = self.installs.by_ticket.remove(&ticket) {
-                self.tell_of_install(call, id, answer);
+            if let Some(OpenInstall { call, id, request }) = self.installs.by_ticket.remove(&ticket)
+            {
+                self.tell_of_install(call, (id, request.stage), answer);
             }
         }
     }
 
-    fn tell_of_install(&mut self, call: CallId, id: u64, answer: InstallAnswer) {
+    fn tell_of_install(
+        &mut self,
+        call: CallId,
+        (id, stage): (u64, InstallStage),
+        answer: InstallAnswer,
+    ) {
         let Some(own) = self.calls.get_mut(&call).filter(|it| it.failure.is_none()) else { return };
         let (state, detail) = match answer {
             InstallAnswer::Clear => (InstallState::Clear, String::new()),
@@ -100,7 +109,9 @@ impl Core {
             InstallAnswer::Refused(why) => (InstallState::Refused, why),
         };
         own.open_installs -= 1;
-        own.install_results.push_back(InstallResult { id, state: state.into(), detail });
+        if stage != InstallStage::Withheld {
+            own.install_results.push_back(InstallResult { id, state: state.into(), detail });
+        }
         self.wake(call);
     }
 }

@@ -122,7 +122,7 @@ impl Core {
             Mode::Record | Mode::RecordStep => self.reports_in(ticket, &verdict),
             _ => Vec::new(),
         };
-        let own = || settings.sending_of(ticket, &entry.line, self.format);
+        let own = || settings.sending_of(ticket, &entry.line);
         // A number apart, by which only its copies are known, and not the report once it is mended.
         let malformed = || Key::new(&format!("{} {:?}", own(), verdict.seq)).attempt();
         let sending = could_pass.then(own).or_else(|| (!reports.is_empty()).then(malformed));

@@ -401,9 +401,7 @@ fn a_refusal_waits_for_a_leader_and_names_its_sending_alike_each_time() {
     script.tell(ToGateway::Barrier { ticket, held: Vec::new() });
     let Call { settings, unsent, .. } = &script.core.calls[&call];
     let own = Vec::from_iter(
-        unsent
-            .iter()
-            .map(|&it| settings.sending_of(it, &script.core.entry(it).line, Format::NEWEST)),
+        unsent.iter().map(|&it| settings.sending_of(it, &script.core.entry(it).line)),
     );
     let mut first = None;
     for _leader in 0..2 {

@@ -20,6 +20,7 @@ use crate::core::{LineVerdict, Mode, Settings};
 use crate::grpc::FileSize;
 use crate::questions::json;
 use crate::server::Peer;
+use crate::withheld::Withheld;
 use crate::{call, steps};
 
 /// A long file goes to the core in parts, so that it is pushed back like any stream.
@@ -56,8 +57,9 @@ async fn verdicts_of(
     let part = |part: &[Change]| Ok(SubmitRequest { changes: part.to_vec(), ..Default::default() });
     let parts: Vec<_> =
         changes.chunks(if is_whole { usize::MAX } else { PART_LINES }).map(part).collect();
-    let responses = call::answer(peer.worker.clone(), settings, stream::iter(parts));
-    responses.map_ok(|it| it.verdicts).try_concat().await
+    let responses = call::answer(peer.worker.clone(), settings.clone(), stream::iter(parts));
+    let verdicts = Withheld::default();
+    verdicts.until(verdicts.gather(responses), (&peer.worker, &settings)).await
 }
 
 pub(super) async fn submit(

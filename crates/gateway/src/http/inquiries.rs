@@ -89,6 +89,8 @@ pub(super) struct Packet {
     turned_down: Option<u64>,
     #[serde(skip_serializing)]
     late_finding: Option<u64>,
+    #[serde(skip_serializing)]
+    late_index: Option<u32>,
     #[serde(skip_serializing, default)]
     most_paths: u32,
     dst: String,
@@ -113,10 +115,20 @@ pub(super) async fn trace(
 ) -> Answer {
     peer.must_read("")?;
     let header = json(&packet);
-    let Packet { switch, port, position, turned_down, late_finding, most_paths, .. } = packet;
+    let Packet {
+        switch, port, position, turned_down, late_finding, late_index, most_paths, ..
+    } = packet;
     let position = gateway.locate(position).await?;
-    let request =
-        TraceRequest { position, switch, port, header, most_paths, turned_down, late_finding };
+    let request = TraceRequest {
+        position,
+        switch,
+        port,
+        header,
+        most_paths,
+        turned_down,
+        late_finding,
+        late_index,
+    };
     Ok(object(gateway.patiently(gateway.questions.trace(request)).await?.concat()))
 }
 

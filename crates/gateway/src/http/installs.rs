@@ -36,12 +36,22 @@ struct NamedChange {
     recorded: Option<bool>,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct WaitOptions {
+    withheld: bool,
+}
+
 pub(super) async fn wait(
     Extension(peer): Extension<Peer>,
-    _: Query<Nothing>,
+    Query(WaitOptions { withheld }): Query<WaitOptions>,
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
     let named = read(body, &peer).await?;
+    if withheld {
+        ask(&peer, SubmitRequest { withheld: named, ..Default::default() }).try_concat().await?;
+        return Ok(answer(Vec::new(), &[]));
+    }
     let wait = |waits| ask(&peer, SubmitRequest { waits, ..Default::default() });
     Ok(answer(wait_for_all(&named, wait).await?, &named))
 }
@@ -136,15 +146,18 @@ pub(super) struct UndoOptions {
     seq: u64,
     #[serde(default)]
     attempt: u64,
+    #[serde(default)]
+    not_installed: bool,
 }
 
 pub(super) async fn undo(
     State(gateway): Shared,
     Extension(peer): Extension<Peer>,
-    Query(UndoOptions { switch, seq, attempt }): Query<UndoOptions>,
+    Query(UndoOptions { switch, seq, attempt, not_installed }): Query<UndoOptions>,
 ) -> Answer {
     peer.must_change(&switch)?;
-    let verdict = gateway.questions.of(&peer).undo(UndoRequest { switch, seq, attempt }).await?;
+    let request = UndoRequest { switch, seq, attempt, not_installed };
+    let verdict = gateway.questions.of(&peer).undo(request).await?;
     Ok(object(verdict.concat()))
 }
 

@@ -193,3 +193,36 @@ fn a_table_miss_leaves_known_the_changes_that_no_missing_packet_meets() {
     assert_eq!(result("10.1.1.0/24,in_port=1", 4), "unsafe");
     assert_eq!(result("10.2.1.0/24,in_port=1", 3), "unknown");
 }
+
+#[test]
+fn the_subnet_of_a_link_between_two_vrfs_is_no_fault() {
+    let dumps = tempfile::tempdir().unwrap();
+    for (name, ports, routes) in [
+        ("leaf", "1: up: <UP,LOWER_UP>\n inet 10.9.0.0/31", "10.9.0.0/31 dev up"),
+        (
+            "border",
+            "1: dn: <UP,LOWER_UP>\n inet 10.9.0.1/31\n2: up: <UP,LOWER_UP>\n inet 10.9.1.0/31",
+            "10.9.0.0/31 dev dn\n10.9.1.0/31 dev up",
+        ),
+        (
+            "pe",
+            "1: dn: <UP,LOWER_UP> master red\n inet 10.9.1.1/31\n2: red: <UP,LOWER_UP>\n vrf table 7",
+            "10.9.1.0/31 dev dn table 7",
+        ),
+    ] {
+        let own = dumps.path().join(name);
+        std::fs::create_dir(&own).unwrap();
+        std::fs::write(own.join("interfaces.txt"), ports).unwrap();
+        std::fs::write(own.join("routes.txt"), routes).unwrap();
+    }
+    let (out, _) = import("linux", &[dumps.path()]);
+    let path = out.path().join("base.jsonl");
+    let base = std::fs::read_to_string(&path).unwrap();
+    let reversed = Vec::from_iter(base.lines().rev()).join("\n");
+    // Without that address on its end of the link, the subnet is one of pe's own.
+    let elsewhere = base.replace("10.9.1.1/31", "10.9.2.1/31");
+    for (base, code) in [(&base, 0), (&reversed, 0), (&elsewhere, 1)] {
+        std::fs::write(&path, base).unwrap();
+        Run::new(out.path(), &[&["audit"][..], &FILES].concat(), "").exits(code);
+    }
+}

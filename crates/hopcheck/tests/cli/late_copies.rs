@@ -342,7 +342,12 @@ async fn an_undo_that_was_rejected_for_its_switch_stays_rejected() {
     let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
     let mut client = hopcheck_client::Stub::new(endpoint.connect().await.unwrap());
     let mut undo = async |attempt| {
-        let request = hopcheck_api::UndoRequest { switch: "new".into(), seq: 1, attempt };
+        let request = hopcheck_api::UndoRequest {
+            switch: "new".into(),
+            seq: 1,
+            attempt,
+            not_installed: true,
+        };
         client.undo(request).await?.into_inner().message().await
     };
     assert!(undo(1).await.is_err());

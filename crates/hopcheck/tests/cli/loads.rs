@@ -1,7 +1,10 @@
 //! A base that has been confirmed stays, and is what its load sent, whatever comes late or again.
 
+use std::time::Duration;
+
 use hopcheck_api::{LoadRequest, LoadResponse};
 use hopcheck_client::Stub;
+use nix::sys::signal::Signal;
 
 use crate::harness::*;
 
@@ -110,5 +113,30 @@ async fn a_first_block_that_comes_late_leaves_a_base_that_was_loaded_meanwhile()
     cluster.run("load", &["-"], &base_for("10.2.0.0/24")).exits(0);
     _ = late.unbounded_send(block(1, 0, &base_for("10.1.0.0/24")));
     responses.message().await.unwrap_err();
+    has_only(&cluster, "10.2.0.0/24");
+}
+
+#[test]
+fn so_does_an_unannounced_load_whose_client_hung_up_on_a_paused_gateway() {
+    let mut cluster = Cluster::fabric(&[]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async {
+        let address = cluster.server.split(',').next().unwrap();
+        let endpoint =
+            tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
+        let mut client = Stub::new(endpoint.connect().await.unwrap());
+        _ = client.clock(hopcheck_api::ClockRequest {}).await;
+        cluster.signal("gateway1", Signal::SIGSTOP);
+        let lines = base_for("10.1.0.0/24").repeat(100);
+        let blocks = (0..20_000).map(move |index| block(1, index, &lines));
+        let call = client.load(tonic::codegen::tokio_stream::iter(blocks));
+        tokio::time::timeout(Duration::from_secs(1), call).await.unwrap_err();
+    });
+    drop(runtime);
+    cluster.run("load", &["-"], &base_for("10.2.0.0/24")).exits(0);
+    cluster.signal("gateway1", Signal::SIGCONT);
+    cluster.server.truncate(cluster.server.find(',').unwrap());
+    // Nothing tells that the gateway has dropped the call.
+    std::thread::sleep(Duration::from_secs(2));
     has_only(&cluster, "10.2.0.0/24");
 }

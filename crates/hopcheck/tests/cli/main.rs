@@ -25,8 +25,11 @@ mod late_copies;
 mod loads;
 mod long_verdicts;
 mod measure;
+mod old_leader;
 mod overload;
 mod paging;
+#[cfg(debug_assertions)]
+mod panics;
 mod plan;
 mod plan_order;
 mod promises;

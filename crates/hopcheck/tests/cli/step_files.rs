@@ -115,6 +115,20 @@ fn a_gated_file_whose_later_step_replaces_an_earlier_can_be_sent_again_and_finis
     assert_eq!(seqs(&cluster)[0], 6);
 }
 
+#[test]
+fn each_step_of_a_file_has_the_whole_deadline() {
+    let cluster = Cluster::fabric(&[]);
+    for (switch, gate) in [("tor1", "&if_safe=true"), ("tor2", "")] {
+        let file = String::from_iter((1..=2000).map(|it| line(it, switch, it, &[])));
+        let finishes = |_| {
+            let verdicts = post(&cluster, &format!("changes?deadline_ms=500{gate}"), &file);
+            verdicts.iter().all(|it| it["result"] == "safe")
+        };
+        // A busy machine may take that long over a single step.
+        assert!((0..10).any(finishes), "{switch}");
+    }
+}
+
 /// Safe as a whole, but its first line loses packets.
 fn withdrawal() -> [String; 2] {
     let delete = json!({"op": "delete_route", "dst": "10.1.2.0/24"});

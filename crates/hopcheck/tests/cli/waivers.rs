@@ -161,3 +161,14 @@ fn a_waiver_must_name_an_intent_that_the_cluster_has() {
     assert!(waive("wbe").exits(2).stderr.contains(r#"there is no intent "wbe""#));
     waive("web").exits(0);
 }
+
+#[test]
+fn an_edit_keeps_its_own_expect_just_after_an_equal_waiver() {
+    let cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    let expect = json!([{"kind": "black_hole", "match": {"dst": "10.1.2.0/24"}}]);
+    let edit = json!({"op": "remove_edge_port", "switch": "tor2", "port": "h"});
+    withdraw(&cluster, &waive_black_hole(&cluster, "10.1.2.0/24"));
+    cluster.run("edit", &["-"], &json!({"edits": [edit], "expect": expect}).to_string()).exits(0);
+    assert_eq!(others_that_paged(&cluster, &mut pager), [""; 0]);
+}

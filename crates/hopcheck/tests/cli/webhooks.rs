@@ -252,6 +252,26 @@ fn a_drill_posts_nothing_even_under_the_real_name_and_a_take_over_does() {
 }
 
 #[test]
+fn a_drill_leaves_no_copies_for_a_take_over_and_real_alerts_name_their_cluster() {
+    let mut cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    cluster.submit(&null("spine2", 1, "10.1.1.9")).exits(1);
+    let name = Config::load(&cluster.folder().join("cluster.toml")).unwrap().cluster;
+    let labels = pager.until("firing", "10.1.1.9")["labels"].clone();
+    back_up(&cluster);
+    let has_copies = |cluster: &mut Cluster| {
+        cluster.run("faults", &[], "");
+        cluster.stop();
+        let folders = ["log1", "log2", "log3"].map(|it| cluster.folder().join(it));
+        let mut files = folders.iter().flat_map(|it| it.read_dir().unwrap());
+        files.any(|it| it.unwrap().file_name().to_string_lossy().starts_with("pages-"))
+    };
+    assert!(has_copies(&mut cluster));
+    assert!(!has_copies(&mut restore_elsewhere(&cluster, None, "--drill")));
+    assert_eq!(labels["cluster"], name);
+}
+
+#[test]
 fn a_webhook_with_a_wrong_token_or_an_alertmanager_with_a_wrong_path_shows_before_any_alert() {
     let cluster = Cluster::fabric(&[]);
     for (path, status) in [("hook", "401 Unauthorized"), ("typo/api/v2/alerts", "404 Not Found")] {
@@ -405,4 +425,12 @@ fn a_receiver_is_unproved_until_it_takes_a_post_and_a_trial_shows_a_wrong_path()
     eventually("it is proved", || {
         (cluster.status()["webhooks"][0]["unproved"] == false).then_some(())
     });
+}
+
+#[needs("promtool")]
+#[test]
+fn the_shipped_rules_page_for_a_dead_cluster_beside_a_live_one() {
+    let cases = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/prometheus/alerts.test.yml");
+    let output = Command::new("promtool").args(["test", "rules", cases]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::flush::Flushed;
 use super::{Claim, Groups, Premise, Premises, Subject, is_cut, ports_of};
 use crate::{Action, Filter, Hook, Interface, Match, Name, Network, Port, PortSet, Prefix, Role};
 use crate::{SwitchId, Target, Unmodelled, VrfId, management_reaches};
@@ -20,6 +21,7 @@ pub struct DoubtedExits {
     /// Its management ports, unless it has premises that say where they lead.
     management: ManagementPorts,
     vrfs: Vec<VrfId>,
+    flushed: Flushed,
 }
 
 /// All that a switch's interfaces have to say in a verdict.
@@ -60,7 +62,8 @@ impl DoubtedExits {
         };
         let carrierless = Vec::from_iter(premises.of_ports.values().filter(lacks_carrier).cloned());
         let down = if carrierless.is_empty() { BTreeSet::new() } else { down.clone() };
-        let mut exits = Self { carrierless, down, ..Self::default() };
+        let flushed = Flushed::of((network, switch), interfaces, &of);
+        let mut exits = Self { carrierless, down, flushed, ..Self::default() };
 
         let mut management = ManagementPorts::of(interfaces);
         let ports = &network.switch(switch).ports;
@@ -76,17 +79,30 @@ impl DoubtedExits {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.carrierless.is_empty() && self.vrfs.is_empty()
+        self.carrierless.is_empty() && self.vrfs.is_empty() && self.flushed.is_empty()
     }
 
-    /// The rule that stands for a route which leaves by such a port.
+    pub fn has_flushed_any(&self) -> bool {
+        !self.flushed.is_empty()
+    }
+
+    /// Whether the device has dropped this route with its ports. Its rule then depends on the routes around it.
+    pub fn has_flushed(&self, key: (VrfId, Prefix), action: &Action, groups: &Groups) -> bool {
+        self.flushed.has_route(key, action, groups)
+    }
+
+    /// The rule that stands for a route which leaves by such a port. `routes` has the switch's in that VRF.
     pub fn taken_by_route(
         &self,
-        (vrf, dst): (VrfId, Prefix),
+        key @ (vrf, dst): (VrfId, Prefix),
         action: &Action,
         groups: &Groups,
+        routes: impl Fn(Prefix) -> Option<Action>,
     ) -> Option<Unmodelled> {
-        let (id, why) = self.doubt(Target { vrf: Some(vrf), dst }, ports_of(action, groups)?)?;
+        let (id, why) = match self.has_flushed(key, action, groups) {
+            true => self.flushed.falls_back(key, groups, routes).then(|| Flushed::doubt(dst))?,
+            false => self.doubt(Target { vrf: Some(vrf), dst }, ports_of(action, groups)?)?,
+        };
         let hook = Some(Hook::Route { length: dst.length() });
         Some(Unmodelled { id, matching: Match::route(vrf, dst), hook, why })
     }
@@ -107,6 +123,9 @@ impl DoubtedExits {
 
     /// The id and the reason of a rule for these destinations, if they leave by these ports.
     fn doubt(&self, Target { vrf, dst }: Target, exits: &PortSet) -> Option<(Name, String)> {
+        if self.flushed.has_all(exits, dst) {
+            return Some(Flushed::doubt(dst));
+        }
         let shares_with_a_dead_port = |premise: &&Arc<Premise>| {
             let Claim::Multipath { port, within, .. } = &premise.claim else { return false };
             within.is_none_or(|it| it.overlaps(dst))

@@ -1,6 +1,6 @@
 //! Requests to edit the network, and about one switch's recorded changes.
 
-use hopcheck_cluster::message::{EditFile, Reply, Undo};
+use hopcheck_cluster::message::{EditFile, Reply, Undo, UndoTerms};
 use hopcheck_cluster::{EditOutcome, Leader, Order, Taken, changes_of, claim_at, reads};
 use hopcheck_ledger::Ledger;
 use hopcheck_model::{Seq, SwitchId};
@@ -25,15 +25,9 @@ pub async fn edit(serving: &mut Serving<'_>, file: EditFile) -> Result<(), Stop>
     send_outcome(serving, outcome).await
 }
 
-pub async fn undo(
-    serving: &mut Serving<'_>,
-    undo: Undo,
-    may_expect_anything: bool,
-) -> Result<(), Stop> {
+pub async fn undo(serving: &mut Serving<'_>, undo: Undo, terms: UndoTerms) -> Result<(), Stop> {
     let attempt = undo.attempt;
-    let begin = move |leader: &mut Leader| {
-        leader.undo_with_right(undo, may_expect_anything).map(Taken::AsStep)
-    };
+    let begin = move |leader: &mut Leader| leader.undo_on_terms(undo, terms).map(Taken::AsStep);
     let Taken::AsStep(pending) = serving.obey(Order::Undo, attempt, begin).await? else {
         unreachable!("an undo is a step")
     };

@@ -15,7 +15,7 @@ use serde::Serialize;
 use super::past::Traced;
 use super::requests::{Serving, Stop};
 use super::{history, past};
-use crate::process::in_background;
+use crate::process::{contained, in_background};
 use hopcheck_cluster::message::TraceOf;
 
 const INCOMPLETE: &str = r#"{"incomplete":true}"#;
@@ -62,7 +62,10 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
                     let traced = match of {
                         TraceOf::Cut(at) => Traced::at(ledger, at),
                         TraceOf::TurnedDown(number) => Traced::turned_down(ledger, number),
-                        TraceOf::LateFinding(at) => Traced::late_finding(ledger, at, &header),
+                        TraceOf::LateFinding(at) => Traced::late_finding(ledger, at, None, &header),
+                        TraceOf::NthLateFinding(at, index) => {
+                            Traced::late_finding(ledger, at, Some(index), &header)
+                        }
                     };
                     past::trace(ledger, traced?, start, &header, most_paths)
                 })
@@ -131,8 +134,11 @@ async fn work_long<T: Send + 'static>(
 ) -> Result<T, Stop> {
     let turn = serving.leadership.desk.long_turns.clone().acquire_owned().await;
     let ledger = serving.node.ledger.clone();
-    let task = async move { (work(&ledger), drop(turn)).0 };
-    in_background("diff".into(), STACK_BYTES, task).await.ok_or(Stop::Retry)?
+    let task = contained(async move { (work(&ledger), drop(turn)).0 });
+    in_background("diff".into(), STACK_BYTES, task)
+        .await
+        .ok_or(Stop::Retry)?
+        .ok_or_else(Stop::panicked)?
 }
 
 async fn declare(

@@ -17,6 +17,7 @@ impl Monitored for LogNode {
     }
 
     async fn measure(&self, readings: &mut Readings) {
+        crate::process::measure_panics(readings);
         let status = self.log.status();
         let leads = status.leader.as_ref() == Some(&self.name);
         readings.gauge("log_leads", "Whether this node is the leader", leads);

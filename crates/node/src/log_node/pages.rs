@@ -25,7 +25,7 @@ use super::alerts::{settings, stored_outbox};
 use super::faults::{self, AUDIT_EVERY, AUDIT_PAUSE_FACTOR, Background, load};
 use super::requests::Stop;
 use super::restores::ancestry;
-use crate::process::{on_own_thread, thread_time};
+use crate::process::{contained, on_own_thread, thread_time};
 
 pub const BLOB: &str = "pages";
 /// What release 0.6.0 had in its place.
@@ -218,6 +218,7 @@ impl<'a> Driver<'a> {
             let (own, took) = answer?;
             (swept, self.sweep_took) = (Some(own), took);
         }
+        self.pages.lock().handle_log(ancestry(serving.node));
         for (lost, giver) in pager.lost.lock().drain(..) {
             let mut pages = self.pages.lock();
             match lost {
@@ -264,16 +265,25 @@ impl<'a> Driver<'a> {
         self.has_changed = true;
         let (pages, conditions) = (self.pages.clone(), conditions.clone());
         // It holds history while it runs, so it gives way by its pauses, and not by priority.
-        let looked = on_own_thread("pages".into(), STACK_BYTES, async move {
-            let mut pages = pages.lock();
-            swept.into_iter().try_for_each(|it| pages.handle_swept(&ledger, it.0, it.1))?;
-            let start = thread_time();
-            pages.look(&ledger, &conditions, &|| thread_time() > start + LOOK)?;
-            // This is done once for each page, and mustn't put off the next.
-            let spent = thread_time();
-            pages.account_ahead(&ledger, conditions.now_ms).map(|()| spent)
-        });
-        let spent = looked.await.ok_or(Stop::Retry)??;
+        let looked = on_own_thread(
+            "pages".into(),
+            STACK_BYTES,
+            contained(async move {
+                let mut pages = pages.lock();
+                swept.into_iter().try_for_each(|it| pages.handle_swept(&ledger, it.0, it.1))?;
+                let start = thread_time();
+                pages.look(&ledger, &conditions, &|| thread_time() > start + LOOK)?;
+                // This is done once for each page, and mustn't put off the next.
+                let spent = thread_time();
+                pages.account_ahead(&ledger, conditions.now_ms).map(|()| spent)
+            }),
+        );
+        let Some(spent) = looked.await.ok_or(Stop::Retry)? else {
+            // They may be half updated, so it goes on as a new leader would.
+            *self.pages.lock() = Pages::clone(&self.stored);
+            return Err(Stop::panicked());
+        };
+        let spent = spent?;
         self.look_at = Instant::now() + spent * LOOK_PAUSE_FACTOR;
         Ok(())
     }
@@ -357,12 +367,14 @@ async fn conditions(serving: &Background<'_>) -> Result<Conditions, Stop> {
     let after_ms = (!settings.urls().is_empty()).then_some(settings.after_ms);
     // Listing the blind switches takes the leader's time, and matters only after a restore.
     let is_restored = serving.leadership.desk.pager.latest().is_some_and(|it| !it.has_inherited);
+    let has_suspects = serving.leadership.desk.pager.latest().is_some_and(|it| it.has_suspects());
     let restore = ancestry(serving.node).restores.pop();
     let conditions = serving.leadership.call(move |leader| Conditions {
         waivers: leader.waivers().iter().filter(|it| !it.is_for_unmodelled).cloned().collect(),
         after_ms,
         restore,
         awaits_a_resync: is_restored && awaits_a_resync(&leader.blind_statuses()),
+        blind: has_suspects.then(|| leader.blind_statuses()),
         retractions: leader.retractions(),
         now_ms: leader.now_us() / 1000,
     });

@@ -52,14 +52,22 @@ impl Traced {
         Ok(Self { last, ..traced })
     }
 
-    /// The cut of the last late finding that stands at a position and has this header as a witness.
-    pub fn late_finding(ledger: &Ledger, at: Position, header: &str) -> Result<Self, Stop> {
+    /// The cut of one of a position's late findings. With no index, of the last with this header as a witness.
+    pub fn late_finding(
+        ledger: &Ledger,
+        at: Position,
+        index: Option<u32>,
+        header: &str,
+    ) -> Result<Self, Stop> {
         let network = network_at(ledger, at)?;
         let header =
             json::parse_header(&network, header.as_bytes()).map_err(|it| it.to_string())?;
         let shows = |it: &Violation| it.header.resolve(&network) == Some(header);
-        let notices = ledger.notices_at(at)?.into_iter();
-        let finding = notices.rev().find(|it| it.late && it.violations.iter().any(shows));
+        let mut findings = ledger.notices_at(at)?.into_iter().filter(|it| it.late);
+        let finding = match index {
+            Some(index) => findings.nth(index as usize),
+            None => findings.rfind(|it| it.violations.iter().any(shows)),
+        };
         let finding = finding.ok_or(format!("no late finding at position {at} has this packet"))?;
         let mut traced = Self::at(ledger, at)?;
         for (switch, seq) in (0..).map(SwitchId).zip(&mut traced.seqs) {

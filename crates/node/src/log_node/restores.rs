@@ -64,7 +64,11 @@ pub fn cluster_named_in(snapshot: &Path) -> Option<String> {
 
 /// A drill must not speak for the cluster that it is a copy of.
 pub fn is_drill(node: &LogNode) -> bool {
-    node.ledger.head().value(DRILL, FORMAT_VERSION).unwrap_or(false)
+    is_drill_in(&node.ledger.head())
+}
+
+pub fn is_drill_in(head: &Head) -> bool {
+    head.value(DRILL, FORMAT_VERSION).unwrap_or(false)
 }
 
 pub fn ancestry(node: &LogNode) -> Ancestry {

@@ -65,6 +65,12 @@ impl Fetcher {
         self.bell.notified().await;
     }
 
+    pub fn is_led_by_this_release(&self) -> bool {
+        let releases = self.transport.releases();
+        let leaders = self.directory.leader().and_then(|it| releases.of(&it.name));
+        leaders.is_some_and(|it| it.version == releases.own().version)
+    }
+
     pub fn host(&self) -> Host {
         let (pool, bell) = (self.pool.clone(), self.bell.clone());
         Host { pool, clock: super::metrics::uptime, wake: Arc::new(move || bell.notify_one()) }

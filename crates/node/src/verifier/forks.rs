@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::fetch::Fetcher;
-use crate::process::spawn_thread;
+use crate::process::{contained, spawn_thread};
 
 /// How often a fork catches up. Reports wait while it makes up the rest for a round of the gate.
 const FOLLOW: Duration = Duration::from_millis(50);
@@ -128,11 +128,13 @@ impl Keeper {
                 (Ok(None), _) => return,
                 (Ok(Some(request)), kept) if request.reply.is_closed() => kept,
                 (Ok(Some(request)), kept) => {
-                    let kept = self.serve(request, kept).await;
+                    let kept = contained(self.serve(request, kept)).await.flatten();
                     (self.fetcher.host().wake)();
                     kept
                 }
-                (Err(_), Some(kept)) if !kept.has_expired() => self.follow(kept).await,
+                (Err(_), Some(kept)) if !kept.has_expired() => {
+                    contained(self.follow(kept)).await.flatten()
+                }
                 (Err(_), _) => None,
             };
         }

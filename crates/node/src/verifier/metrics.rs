@@ -65,6 +65,7 @@ impl Monitored for Vitals {
     }
 
     async fn measure(&self, readings: &mut Readings) {
+        crate::process::measure_panics(readings);
         readings.gauge(
             "verifier_replicas",
             "The replicas that it runs",

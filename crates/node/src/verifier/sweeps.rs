@@ -13,13 +13,14 @@ use bytes::Bytes;
 use hopcheck_cluster::Replica;
 use hopcheck_cluster::message::{Assignment, FromReplica, Response};
 use hopcheck_cluster::reads::STACK_BYTES;
+use hopcheck_engine::PANICKED;
 use hopcheck_faults::sweep::Snapshot;
 use hopcheck_model::Position;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::fetch::Fetcher;
 use super::worker::Order;
-use crate::process::spawn_in_background;
+use crate::process::{contained, spawn_in_background};
 
 /// A snapshot comes to hold a copy of every page that is written. So after this many steps it is
 /// dropped, and the next sweep reads the log instead. While alerts are on, sweeps come sooner.
@@ -80,7 +81,8 @@ impl Sweeper {
         let task = async move {
             let _permit = copies.acquire().await;
             let sweeping = fetcher.sweep(assignment, &sweep, snapshots);
-            let response = unless_dropped(&dropped, sweeping).await;
+            let response = contained(unless_dropped(&dropped, sweeping)).await;
+            let response = response.unwrap_or_else(|| Some(Response::Failed(PANICKED.into())));
             if let Some(orders) = orders.upgrade() {
                 _ = orders
                     .send(Order::Swept(SweepEnd(FromReplica::Respond { id, response }, dropped)));

@@ -46,10 +46,33 @@ impl Clock {
             && self.are_in_step != Some(true)
     }
 
+    /// Whether the date may be on a time that the cluster once had, ahead of this one or behind it.
+    pub fn may_be_on_any_time(&self, switch: usize, at_us: u64) -> bool {
+        self.doubted_base(switch, at_us) == Some(TimeBase::Unknown)
+    }
+
+    pub fn took_over_us(&self) -> u64 {
+        self.took_over_us
+    }
+
+    /// Whether a late date is by a clock that nothing bears out, and its first progress report may be on its way.
+    pub fn awaits_first_report(&self, switch: usize, at_us: u64) -> bool {
+        let is_due =
+            |it: &Voter| it.is_in_step.is_none() && Some(self.steady_us) < it.report_due_us;
+        self.does_any_measure
+            && self.are_unmeasured_in_step.is_none()
+            && at_us + self.settings.patience_us() < self.present_us()
+            && self.voters.get(switch).is_some_and(is_due)
+    }
+
     pub fn handle_change(&mut self, switch: usize) {
-        if let Some(voter) = self.voters.get_mut(switch).filter(|it| it.is_unheard()) {
-            voter.report_due_us.get_or_insert(self.steady_us + RESENT_US);
-            self.reports_due_us = self.reports_due_us.max(voter.report_due_us);
+        let due_us = self.steady_us + RESENT_US;
+        let voter = self.voter(switch);
+        if voter.is_in_step.is_none() {
+            let due_us = *voter.report_due_us.get_or_insert(due_us);
+            if voter.is_unheard() {
+                self.reports_due_us = self.reports_due_us.max(Some(due_us));
+            }
         }
     }
 

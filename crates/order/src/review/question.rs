@@ -53,6 +53,13 @@ pub struct Gap {
     pub until_us: u64,
 }
 
+impl Gap {
+    /// Whether it casts doubt on the findings of a step from between these times.
+    pub fn bears_on(&self, at_us: u64, latest_us: u64, near_us: u64) -> bool {
+        self.known_us < latest_us + settings::settled_us(near_us) && self.until_us > at_us
+    }
+}
+
 impl Review {
     /// The switches whose tables may not be as reported at some moment between these times, each
     /// with the time up to which they are.
@@ -64,9 +71,10 @@ impl Review {
 
     /// The switches whose gaps cast doubt on the findings of a step from between these times.
     pub fn gaps_for(&self, at_us: u64, latest_us: u64) -> impl Iterator<Item = SwitchId> {
-        let until_us = latest_us + settings::settled_us(self.near_us);
-        let gaps = self.gaps.iter().filter(move |it| it.known_us < until_us && it.until_us > at_us);
-        gaps.map(|it| it.switch)
+        self.gaps
+            .iter()
+            .filter(move |it| it.bears_on(at_us, latest_us, self.near_us))
+            .map(|it| it.switch)
     }
 
     /// How far past a step the others may bear on how long its findings stood.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::cases::{Cases, dates_of};
 use super::timeline::Timeline;
 use super::{Found, Gap};
-use crate::coverage::just_before;
+use crate::coverage::{just_before, resynced_us};
 use crate::stamper::Recent;
 use crate::{Stamp, Timing};
 
@@ -35,6 +35,7 @@ pub struct Recall {
     pub(crate) gaps: Vec<(Seq, Gap)>,
     /// How far each switch's own timed reports show it to have got.
     pub(crate) reported_us: BTreeMap<SwitchId, u64>,
+    pub(crate) resyncs_us: Vec<(SwitchId, u64)>,
     pub(crate) history_begins_us: u64,
     resume_from: Position,
     notices: BTreeMap<Subject, Vec<Notice>>,
@@ -72,6 +73,7 @@ impl Recall {
             recent: Recent::default(),
             gaps: Vec::new(),
             reported_us: BTreeMap::new(),
+            resyncs_us: Vec::new(),
             history_begins_us: 0,
             resume_from,
             notices: by_step,
@@ -117,6 +119,7 @@ impl Recall {
         }
         for change in &step.changes {
             self.recent.of(change.switch).push([change.seq.0, stamp.at_us]);
+            self.resyncs_us.extend(resynced_us(change, stamp).map(|it| (change.switch, it)));
             if !change.after.is_empty() {
                 self.afters.insert((change.switch, change.seq), change.after.clone());
             }

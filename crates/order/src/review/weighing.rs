@@ -113,7 +113,11 @@ impl Weighing {
         };
         let silent = LazyCell::new(|| {
             let all = network.switches().map(|it| it.0);
-            Vec::from_iter(all.filter(|&it| !sequencer.reports_progress(it)))
+            // A refused report may be about to come again.
+            let owing = sequencer.late_refusals().map(|it| it.switch);
+            let owing =
+                owing.filter(|&it| network.has_switch(it) && sequencer.reports_progress(it));
+            Vec::from_iter(all.filter(|&it| !sequencer.reports_progress(it)).chain(owing))
         });
         for accused in self.waiting.values_mut().filter(|it| it.stage == Stage::Wary) {
             let is_over = accused.deadline_us <= sequencer.steady_us();

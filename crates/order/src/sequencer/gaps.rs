@@ -2,17 +2,20 @@
 //! far it reports afterwards. Such a **gap** runs:
 //!
 //! - from its last report until a resync that skips numbers or takes that of a lost report, until a
-//!   report which says that it has lost sight of the switch, or until that is removed, retired or vouched for;
+//!   report which says that it has lost sight of the switch, or until that is removed;
+//! - from its last report until it is first heard to count an undo's `seq`, if it was silent or behind until then;
+//! - from its last report until one that ends a silence, and whose date can't be believed;
 //! - from a report's own time until its stamp, if it had to follow an untimed step or came in one;
 //! - from a [refused](Sequencer::handle_refused) report until its switch has made up for it.
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Change, Match, Network, Op, Seq, SwitchId};
+use hopcheck_model::{Change, Match, Network, Op, Seq, SwitchId, UndoNote};
 
 use super::Sequencer;
-use crate::coverage::just_before;
+use crate::coverage::{just_before, resynced_us};
 use crate::review::Gap;
+use crate::sources::Moment;
 use crate::stamper::Report;
 use crate::{Stamp, Timing};
 
@@ -23,8 +26,16 @@ pub(super) type Openings = BTreeMap<(SwitchId, Seq), Opening>;
 pub(super) struct Opening {
     /// Until when its switch was known as it came.
     known_us: u64,
-    /// Otherwise it leaves none if the reports before it come in time.
-    replaces_a_report: bool,
+    cause: Cause,
+}
+
+#[derive(Debug, PartialEq)]
+enum Cause {
+    /// It leaves none if the reports before it come in time.
+    Skips,
+    ReplacesAReport,
+    /// It ends a silence, and its date doesn't say when in that it was installed.
+    LacksADate,
 }
 
 impl<T> Sequencer<T> {
@@ -34,6 +45,7 @@ impl<T> Sequencer<T> {
         if !change.may_skip() && !hides_its_switch(change) {
             return;
         }
+        self.give_up_silence(switch);
         let time_us = change.time_us.map_or(self.present_us(), |it| it.max(0).unsigned_abs());
         let replaces_a_report = self.sources.may_have_lost(switch, change.seq, time_us);
         let may_skip_some =
@@ -41,12 +53,40 @@ impl<T> Sequencer<T> {
         if (replaces_a_report || change.may_skip() && may_skip_some())
             && let Some(known_us) = self.covered_us(switch)
         {
-            self.openings.insert((switch, change.seq), Opening { known_us, replaces_a_report });
+            let cause = if replaces_a_report { Cause::ReplacesAReport } else { Cause::Skips };
+            self.openings.insert((switch, change.seq), Opening { known_us, cause });
         }
+    }
+
+    /// Notes a timed change that has just come, and says when it is taken to have been installed.
+    pub(super) fn date(
+        &mut self,
+        (switch, seq): (SwitchId, Seq),
+        time_us: i64,
+        only_ends_rules: bool,
+    ) -> Moment {
+        self.note_counted(switch, Seq(seq.0 - 1));
+        let received = self.holds.received(switch);
+        let since_us = self.sources.undated_since_us(switch, time_us).filter(|_| seq > received);
+        if let Some(since_us) = since_us
+            && let Some(covered_us) = self.covered_us(switch)
+        {
+            let opening = Opening { known_us: covered_us.max(since_us), cause: Cause::LacksADate };
+            self.openings.entry((switch, seq)).or_insert(opening);
+        }
+        let is_no_progress = only_ends_rules || since_us.is_some();
+        self.sources.handle_timed_change(switch, seq, time_us, received, is_no_progress)
     }
 
     /// Call this just before the report gets its stamp.
     pub(super) fn note_report(&mut self, Report { switch, seq, time_us, moment, .. }: Report) {
+        self.coverage.take_undo(switch, seq);
+        if self.openings.get(&(switch, seq)).is_some_and(|it| it.cause == Cause::LacksADate)
+            && moment.timing == Timing::Reported
+            && !self.sources.clock.may_be_on_any_time(switch.index(), moment.time_us)
+        {
+            self.openings.remove(&(switch, seq));
+        }
         for (_, later) in self.openings.range_mut((switch, seq.next())..=(switch, Seq(u64::MAX))) {
             later.known_us = later.known_us.max(moment.time_us);
         }
@@ -60,25 +100,43 @@ impl<T> Sequencer<T> {
 
     /// A change that was installed at `time_us` counts only from `until_us`.
     pub(super) fn note_redated(&mut self, switch: SwitchId, time_us: i64, until_us: u64) {
-        if self.sources.roster.reports_progress(switch) {
-            self.add_gap_past_clock_error(Gap { switch, known_us: just_before(time_us), until_us });
-        }
+        self.add_gap_past_clock_error(Gap { switch, known_us: just_before(time_us), until_us });
     }
 
     /// Call this once the edit has its stamp.
     pub(super) fn note_removals(&mut self, network: &Network) {
         for switch in self.sources() {
-            if !network.has_switch(switch) && !self.sources.removed().contains(&switch) {
-                self.note_silence(switch, self.frontier_us());
+            if !network.has_switch(switch)
+                && !self.sources.removed().contains(&switch)
+                && !self.is_vouched_for(switch)
+                && let Some(known_us) = self.seen_until_us(switch)
+            {
+                self.coverage.add_gap(Gap { switch, known_us, until_us: self.frontier_us() });
             }
         }
     }
 
-    /// From this time on, nothing waits for the source.
-    pub(super) fn note_silence(&mut self, switch: SwitchId, until_us: u64) {
-        if self.sources.sure_until_us(switch).is_some()
-            && let Some(known_us) = self.seen_until_us(switch)
+    pub(super) fn note_resync_or_undo(&mut self, change: &Change, stamp: Option<Stamp>) {
+        if change.time_us.is_none()
+            && self.sources.roster.reports_progress(change.switch)
+            && change.meta.as_ref().and_then(UndoNote::of).is_some()
         {
+            self.coverage.add_undo(change.switch, change.seq);
+        }
+        if let Some(time_us) = stamp.and_then(|it| resynced_us(change, it)) {
+            self.coverage.add_resync(change.switch, time_us);
+        }
+    }
+
+    /// A source that was silent may be counting a report of its own, under the `seq` that an undo has taken.
+    pub(super) fn note_counted(&mut self, switch: SwitchId, last_seq: Seq) {
+        if last_seq <= self.holds.placed(switch)
+            && self.coverage.take_undo(switch, last_seq)
+            && let known_us = self.heard_until_us(switch)
+            && let until_us = self.present_us()
+            && until_us > known_us + self.settings.unwrap_or_default().patience_us()
+        {
+            self.foresee_refusal(switch, known_us);
             self.coverage.add_gap(Gap { switch, known_us, until_us });
         }
     }
@@ -92,7 +150,7 @@ impl<T> Sequencer<T> {
     /// Tells of a gap that the numbers don't show, for a leader whose release reads no stored gaps.
     pub(super) fn mark_gap(&self, switch: SwitchId, seq: Seq, stamp: &mut Stamp) {
         let opening = self.openings.get(&(switch, seq));
-        if opening.is_some_and(|it| it.replaces_a_report) {
+        if opening.is_some_and(|it| it.cause == Cause::ReplacesAReport) {
             stamp.timing = match stamp.timing {
                 Timing::Reported => Timing::AfterGap,
                 Timing::Untimed => Timing::UntimedAfterGap,
@@ -109,7 +167,7 @@ impl<T> Sequencer<T> {
         let opened = self.openings.extract_if((switch, Seq(0))..=(switch, seq), |_, _| true);
         let (opened, placed) = (Vec::from_iter(opened.map(|it| it.1)), self.holds.placed(switch));
         let opened_us = opened.iter().map(|it| it.known_us).min();
-        if (seq > placed.next() || opened.iter().any(|it| it.replaces_a_report))
+        if (seq > placed.next() || opened.iter().any(|it| it.cause != Cause::Skips))
             && let Some(until_us) = self.stamper.at_or_before(switch, seq)
             && let Some(known_us) = opened_us.or_else(|| self.covered_us(switch))
         {
@@ -139,27 +197,27 @@ impl<T> Sequencer<T> {
         self.stamper.awaits_recall(at_us)
     }
 
-    /// Since when the switch's tables are unknown, while such a resync waits for its position.
+    /// Since when the switch's tables are unknown, while such a report waits for its position.
     pub(super) fn gap_begins_us(&self, switch: SwitchId) -> Option<u64> {
         let open = self.openings.range((switch, Seq(0))..=(switch, Seq(u64::MAX)));
-        open.filter(|it| self.holds.get(switch, it.0.1).is_some()).map(|it| it.1.known_us).min()
+        open.filter(|it| self.has_taken(switch, it.0.1)).map(|it| it.1.known_us).min()
     }
 
     pub(crate) fn gaps(&self) -> impl Iterator<Item = Gap> {
-        let open = self.openings.iter().filter(|it| self.holds.get(it.0.0, it.0.1).is_some());
+        let open = self.openings.iter().filter(|it| self.has_taken(it.0.0, it.0.1));
         let open = open.map(|(&(switch, _), it)| Gap {
             switch,
             known_us: it.known_us,
             until_us: u64::MAX,
         });
-        open.chain(self.coverage.gaps())
+        open.chain(self.coverage.gaps()).chain(self.silences())
     }
 
     /// No review will go back before this time.
     pub(crate) fn forget_gaps(&mut self, before_us: u64) {
         // One that ends past these is of a time that has been taken back.
         let kept_us = before_us..=self.frontier_us().max(self.sources.horizon_us());
-        self.coverage.retain_gaps(|it| kept_us.contains(&it.until_us));
+        self.coverage.retain(kept_us);
         self.coverage.take_back(self.sources.horizon_us());
     }
 }

@@ -2,19 +2,32 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Change, Position, SwitchId};
+use hopcheck_model::{Change, Footprint, KeyRange, Position, Scope, SwitchId};
 
 use super::Sequencer;
 use crate::coverage::just_before;
 use crate::review::Gap;
-use crate::{Coverage, Reached};
+use crate::{Coverage, GapPage, Reached};
 
+/// Past this many ranges, a switch's clashes count as being for all destinations.
+const MOST_RANGES: usize = 256;
 const STORE_EVERY_US: u64 = 250_000;
+/// How far progress may be ahead of a report that it counts.
+const OVERTAKING_US: u64 = 2_000_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Seen {
-    /// The reports with used `seq`s that may yet be refused: how many, and the earliest time.
-    repeats: BTreeMap<SwitchId, (usize, Option<i64>)>,
+    /// The reports with used `seq`s that may yet be refused: how many, and their first and last times.
+    repeats: BTreeMap<SwitchId, (usize, Option<[i64; 2]>)>,
+    /// The destinations of those that are timed, and of the ones that have clashed and are still owed.
+    repeated: BTreeMap<SwitchId, Vec<KeyRange>>,
+    clashed: BTreeMap<SwitchId, Scope>,
+    /// When this leader last refused a timed report of a switch that still owes one.
+    refused_at_us: BTreeMap<SwitchId, u64>,
+    /// Earlier leaders did so before this time.
+    took_over_us: u64,
+    /// Until each steady time, a report from after the other time may yet come under an undo's `seq`.
+    foreseen: BTreeMap<SwitchId, (u64, u64)>,
     /// On the steady clock.
     next_store_us: u64,
     /// What was last stored, and the log's position at each of the last two times.
@@ -24,26 +37,29 @@ pub(super) struct Seen {
 impl<T> Sequencer<T> {
     /// Call this after [`Self::resume_time`] and the first [`Self::handle_network`].
     pub fn resume_coverage(&mut self, coverage: Coverage) {
-        self.coverage = coverage;
+        (self.coverage, self.seen.took_over_us) = (coverage, self.present_us());
         self.coverage.take_back(self.sources.horizon_us());
     }
 
     /// A page of gaps that has changed. Store it ahead of the steps that have been placed since the last.
-    pub fn poll_gaps(&mut self) -> Option<(usize, Vec<Gap>)> {
+    pub fn poll_gaps(&mut self) -> Option<(usize, GapPage)> {
         self.coverage.poll_page()
     }
 
-    /// To be stored after every step so far. There is none while nothing changes and no source is stale.
+    /// To be stored after every step so far. There is none while nothing changes, no source is stale, and
+    /// the time has no lead, whose end the next leader would have to notice.
     pub fn poll_reached(&mut self) -> Option<&Reached> {
         if self.steady_us() < self.seen.next_store_us || !self.events.is_empty() {
             return None;
         }
         self.seen.next_store_us = self.steady_us() + STORE_EVERY_US;
         let [before, last] = self.seen.stored.1;
-        if self.sources.count() == 0 || before == self.position && self.stale().next().is_none() {
+        let is_idle = before == self.position && self.sources.clock.lead_us() == 0;
+        if self.sources.count() == 0 || is_idle && self.stale().next().is_none() {
             return None;
         }
-        let time_us = |switch| self.sources.sure_until_us(switch).and(self.covered_us(switch));
+        let time_us =
+            |switch| self.sources.reported_until_us(switch).map(|_| self.heard_until_us(switch));
         let switches = (0..self.sources.slots() as u32).map(SwitchId);
         let reached = Reached::new(&Vec::from_iter(switches.map(|it| time_us(it).unwrap_or(0))));
         let is_news = reached != self.seen.stored.0;
@@ -54,53 +70,154 @@ impl<T> Sequencer<T> {
     /// A report of this time has been refused. Its source's progress may count it all the same, if
     /// another change has its `seq`. So the switch is unknown from then on.
     pub fn handle_refused(&mut self, switch: SwitchId, time_us: Option<i64>) {
-        if let Some(time_us) = time_us.filter(|_| self.reports_progress(switch)) {
-            self.coverage.add_refusal(switch, just_before(time_us).min(self.present_us()));
-        }
+        self.note_refused(switch, time_us.map(|it| [it; 2]));
     }
 
-    /// Ends that for the switches that no longer owe a report.
-    pub fn retain_refusals(&mut self, owes: impl Fn(SwitchId) -> bool) {
-        let paid = self.coverage.refused_us().iter().filter(|it| !owes(*it.0));
-        for (switch, known_us) in Vec::from_iter(paid.map(|(&switch, &it)| (switch, it))) {
+    fn note_refused(&mut self, switch: SwitchId, between_us: Option<[i64; 2]>) {
+        let Some([first_us, last_us]) = between_us.map(|it| it.map(just_before)) else { return };
+        let known_us = first_us.min(self.present_us());
+        if let Some(until_us) = self.coverage.first_resync_after(switch, last_us) {
+            return self.add_gap_past_clock_error(Gap { switch, known_us, until_us });
+        }
+        self.coverage.add_refusal(switch, known_us);
+        self.seen.refused_at_us.insert(switch, self.present_us());
+    }
+
+    /// Call this as soon as a change of the switch has been placed, with the earliest time of the refused
+    /// reports that it still owes. Those before that were unknown until this change.
+    pub fn settle_refusals(&mut self, switch: SwitchId, owed_us: Option<i64>) {
+        let Some(&known_us) = self.coverage.refused_us().get(&switch) else { return };
+        let next_us = owed_us.map(just_before);
+        if next_us.is_none_or(|it| it > known_us) {
             self.coverage.end_refusal(switch);
             let until_us = self.stamper.at_or_before(switch, self.placed_seq(switch)).unwrap_or(0);
             self.add_gap_past_clock_error(Gap { switch, known_us, until_us });
+            match next_us {
+                Some(time_us) => self.coverage.add_refusal(switch, time_us),
+                None => {
+                    self.seen.refused_at_us.remove(&switch);
+                    self.seen.clashed.remove(&switch);
+                }
+            }
         }
+    }
+
+    /// The same for every switch, since debts also end by retirement, or ended under the last leader.
+    pub fn settle_all_refusals(&mut self, owed_us: impl Fn(SwitchId) -> Option<i64>) {
+        for switch in Vec::from_iter(self.coverage.refused_us().keys().copied()) {
+            self.settle_refusals(switch, owed_us(switch));
+        }
+    }
+
+    /// Progress may have counted a report from after this time that is going to be refused.
+    pub(super) fn foresee_refusal(&mut self, switch: SwitchId, known_us: u64) {
+        self.seen.foreseen.insert(switch, (self.steady_us() + OVERTAKING_US, known_us));
     }
 
     /// The caller is finding out whether a report with a used `seq` is a copy, or is to be refused.
     pub fn begin_repeat(&mut self, change: &Change) {
-        let (count, time_us) = self.seen.repeats.entry(change.switch).or_default();
-        (*count, *time_us) = (*count + 1, time_us.iter().copied().chain(change.time_us).min());
+        let ranges = self.seen.repeated.entry(change.switch).or_default();
+        match Footprint::of(&change.ops) {
+            _ if change.time_us.is_none() => {}
+            Footprint::Routes(routes) if ranges.len() + routes.len() <= MOST_RANGES => {
+                ranges.extend(routes.iter().map(|it| KeyRange::of(it.0, it.1)));
+            }
+            _ => *ranges = vec![KeyRange::ALL],
+        }
+        let (count, times_us) = self.seen.repeats.entry(change.switch).or_default();
+        let all = times_us.iter().flatten().copied().chain(change.time_us);
+        (*count, *times_us) = (*count + 1, all.clone().min().zip(all.max()).map(Into::into));
     }
 
     pub fn end_repeat(&mut self, switch: SwitchId, is_refused: bool) {
-        let (count, time_us) = self.seen.repeats.remove(&switch).expect("it was begun");
-        self.seen.repeats.extend((count > 1).then_some((switch, (count - 1, time_us))));
-        self.handle_refused(switch, time_us.filter(|_| is_refused));
+        let (count, times_us) = self.seen.repeats.remove(&switch).expect("it was begun");
+        self.seen.repeats.extend((count > 1).then_some((switch, (count - 1, times_us))));
+        self.note_refused(switch, times_us.filter(|_| is_refused));
+        if is_refused && self.coverage.refused_us().contains_key(&switch) {
+            let clashed = self.seen.clashed.entry(switch).or_default();
+            *clashed =
+                clashed.ranges().iter().chain(&self.seen.repeated[&switch]).copied().collect();
+            if clashed.ranges().len() > MOST_RANGES {
+                *clashed = Scope::everything();
+            }
+        }
+        if count == 1 {
+            self.seen.repeated.remove(&switch);
+        }
+    }
+
+    /// The switches that have told of a change to these packets which the log lacks, since it clashed. For
+    /// those packets they are behind with their timed reports.
+    pub(crate) fn clashes_on(
+        &self,
+        footprint: &Footprint,
+    ) -> impl Iterator<Item = (SwitchId, u64)> {
+        let touches =
+            |it: &Gap| self.seen.clashed.get(&it.switch).is_some_and(|it| footprint.touches(it));
+        self.late_refusals().filter(touches).map(|it| (it.switch, it.known_us))
+    }
+
+    /// The spans in which refused reports that are still owed were on their way. Their switches were
+    /// stale then. Afterwards they are only blind spots, of which a verdict takes no notice.
+    pub(crate) fn late_refusals(&self) -> impl Iterator<Item = Gap> {
+        let owing = self.coverage.refused_us().iter().filter(|it| !self.is_vouched_for(*it.0));
+        owing.map(|(&switch, &known_us)| {
+            let until_us = *self.seen.refused_at_us.get(&switch).unwrap_or(&self.seen.took_over_us);
+            Gap { switch, known_us, until_us }
+        })
+    }
+
+    /// How far the log shows a source to have got, unless that was by a wrong clock.
+    pub(super) fn logged_us(&self, switch: SwitchId) -> u64 {
+        let time_us = self.coverage.reached_us(switch);
+        if time_us > self.sources.horizon_us() { 0 } else { time_us }
     }
 
     /// [`Self::known_until_us`], or as far as the log shows, if this leader has heard less.
     pub(super) fn covered_us(&self, switch: SwitchId) -> Option<u64> {
-        Some(self.known_until_us(switch)?.max(self.coverage.reached_us(switch)))
+        Some(self.known_until_us(switch)?.max(self.logged_us(switch)))
+    }
+
+    /// The last moment before a report that may be about to be refused.
+    fn undecided_us(&self, switch: SwitchId) -> Option<u64> {
+        self.seen.repeats.get(&switch)?.1.map(|it| just_before(it[0]))
+    }
+
+    /// The same for one that has been, or is foreseen, too.
+    pub(super) fn lacked_us(&self, switch: SwitchId) -> Option<u64> {
+        let refused_us = self.coverage.refused_us().get(&switch).copied();
+        let foreseen = self.seen.foreseen.get(&switch).filter(|it| self.steady_us() < it.0);
+        [refused_us, foreseen.map(|it| it.1), self.undecided_us(switch)].into_iter().flatten().min()
     }
 
     /// The time up to which the log has all that a source saw, but for its gaps.
     pub(crate) fn seen_until_us(&self, switch: SwitchId) -> Option<u64> {
-        let repeat_us = self.seen.repeats.get(&switch).and_then(|it| it.1).map(just_before);
-        let lacked = self.coverage.refused_us().get(&switch).copied().into_iter().chain(repeat_us);
-        lacked.filter(|_| self.reports_progress(switch)).chain(self.covered_us(switch)).min()
+        self.covered_before(switch, self.lacked_us(switch))
     }
 
-    /// The switches for which that is before this time, each with it, in order.
-    pub(crate) fn unseen_at(&self, time_us: u64) -> Vec<(SwitchId, u64)> {
+    /// The same for a verdict, which goes with the [`Self::late_refusals`].
+    pub(crate) fn decided_until_us(&self, switch: SwitchId) -> Option<u64> {
+        self.covered_before(switch, self.undecided_us(switch))
+    }
+
+    fn covered_before(&self, switch: SwitchId, lacked_us: Option<u64>) -> Option<u64> {
+        let lacked_us = lacked_us.filter(|_| !self.is_vouched_for(switch));
+        lacked_us.into_iter().chain(self.covered_us(switch)).min()
+    }
+
+    /// The switches for which one of those two is before this time, each with it, in order.
+    pub(crate) fn unseen_at(
+        &self,
+        time_us: u64,
+        until_us: fn(&Self, SwitchId) -> Option<u64>,
+    ) -> Vec<(SwitchId, u64)> {
         let lacking = self.coverage.refused_us().keys().chain(self.seen.repeats.keys());
+        let lacking = lacking.chain(self.seen.foreseen.keys());
         let lacking = lacking.copied().filter(|it| !self.sources.removed().contains(it));
         let mut switches = Vec::from_iter(self.unsure(time_us).map(|it| it.0).chain(lacking));
         switches.sort_unstable();
         switches.dedup();
-        let seen = switches.into_iter().filter_map(|it| Some((it, self.seen_until_us(it)?)));
+        let seen = switches.into_iter().filter_map(|it| Some((it, until_us(self, it)?)));
         seen.filter(|it| it.1 < time_us).collect()
     }
 }

@@ -51,6 +51,20 @@ impl Sources {
         if was_right { Moment { time_us, timing: Timing::Reported } } else { self.correct(moment) }
     }
 
+    /// If a change of this date ends a silence, and may have been installed at any moment of that, the time
+    /// from which its date says nothing.
+    pub fn undated_since_us(&self, switch: SwitchId, time_us: i64) -> Option<u64> {
+        let (index, time_us) = (switch.index(), time_us.max(0).unsigned_abs());
+        let due_us = self.clock.reached_us().saturating_sub(self.settings.patience_us());
+        if *self.reported_us.get(index)? >= due_us || !self.roster.reports_progress(switch) {
+            None
+        } else if time_us > self.horizon_us() {
+            Some(0)
+        } else {
+            self.clock.may_be_on_any_time(index, time_us).then(|| self.clock.took_over_us())
+        }
+    }
+
     /// The switches that showed a wrong clock within the rewind window.
     pub fn wrong_clocks(&self) -> impl Iterator<Item = (SwitchId, ClockFault)> {
         let all = self.sources.iter().enumerate();

@@ -81,7 +81,8 @@ impl Wire {
                 verdict(stub.edit(request).await).await
             }
             Ask::Undo(switch, seq) => {
-                verdict(stub.undo(UndoRequest { switch, seq, attempt }).await).await
+                verdict(stub.undo(UndoRequest { switch, seq, attempt, not_installed: true }).await)
+                    .await
             }
             Ask::Intents(intents) => {
                 let lines: Vec<String> = intents.iter().map(Value::to_string).collect();

@@ -7,6 +7,7 @@ mod order;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod written;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use hopcheck_model::{Name, Op, Tables};
 use self::meaning::{Groups, Meaning};
 pub use self::order::Held;
 use self::tree::{Key, Kind, Tree};
+pub use self::written::Written;
 use crate::gnmi::{Edit, Notification};
 use crate::names::Names;
 use crate::ports::{Interfaces, OPER_STATUS};
@@ -55,6 +57,8 @@ pub struct Aft {
     taken: BTreeMap<Key, Vec<Op>>,
     /// Those of these routes that refer to a missing entry.
     waiting: BTreeSet<Key>,
+    /// Something has changed that waits for nothing.
+    has_whole_change: bool,
 }
 
 struct Route {
@@ -79,6 +83,7 @@ impl Aft {
             other_rules,
             taken,
             waiting,
+            has_whole_change: false,
         }
     }
 
@@ -92,7 +97,9 @@ impl Aft {
     pub fn handle(&mut self, notification: Notification) -> Result<bool, &'static str> {
         let mut has_gap = false;
         for (path, edit) in notification.into_edits() {
-            let matters = self.interfaces.handle(&path, &edit) | self.tree.handle(&path, &edit)?;
+            let is_of_a_port = self.interfaces.handle(&path, &edit);
+            let matters = is_of_a_port | self.tree.handle(&path, &edit)?;
+            self.has_whole_change |= is_of_a_port;
             has_gap |= matters && matches!(edit, Edit::Set { has_skipped: true, .. });
         }
         Ok(has_gap)
@@ -104,10 +111,10 @@ impl Aft {
         !self.waiting.is_empty()
     }
 
-    /// Whether a route that has changed lacks a part, and this can only bring such parts. No route that
-    /// is whole is then altered by it, so the two make one change.
+    /// Whether each route that has changed lacks a part, and this can only bring such parts. No route that
+    /// is whole is then altered by either, so the two make one change.
     pub fn may_be_completed_by(&mut self, next: &Notification) -> bool {
-        let is_waiting = self.is_waiting();
+        let is_waiting = self.is_waiting() && !self.has_whole_change;
         let is_a_part = |key: Key| match key.kind {
             Kind::Group | Kind::NextHop => self.tree.is_new(&key),
             _ => self.waiting.contains(&key) && self.tree.is_new(&key) && !next.atomic,
@@ -119,10 +126,22 @@ impl Aft {
                 .all(|(path, _)| tree::entry_at(&path).is_some_and(is_a_part))
     }
 
+    /// The part of [`Self::take_change`] for the routes that still lack a part. It depends on no other.
+    pub fn take_waiting(&mut self) -> Vec<Op> {
+        self.work_out();
+        let (mut before, mut after) = (Vec::new(), Vec::new());
+        for key in std::mem::take(&mut self.waiting) {
+            before.extend(self.taken.remove(&key).into_iter().flatten());
+            after.extend(self.rules_of(&key));
+        }
+        Tables::from_iter(&before).ops_to_reach(&Tables::from_iter(&after))
+    }
+
     /// The operations that bring the rules up to date since the last call.
     pub fn take_change(&mut self) -> Vec<Op> {
         self.work_out();
         self.waiting.clear();
+        self.has_whole_change = false;
         self.tree.added.clear();
         let ports = self.interfaces.rules(&self.switch, &self.names);
         let mut after = Vec::from_iter(self.meaning().doubts().chain(ports));
@@ -157,6 +176,7 @@ impl Aft {
         if !others.is_empty() {
             self.resolves_addresses = self.meaning().resolves_addresses();
         }
+        self.has_whole_change |= others.iter().any(|it| it.kind >= Kind::Synced);
         let may_alter_any = !others.is_empty() || self.resolves_addresses && !routes.is_empty();
         routes.retain(|it| !self.ignored.contains(&it.owner));
         let mut groups =
@@ -194,6 +214,7 @@ impl Aft {
             return false;
         }
         self.note_change(key);
+        self.has_whole_change |= matches!(new, Some(Ok(_)));
         let is_alike = match (self.groups.remove(key), &new) {
             (Some(Ok(old)), Some(Ok(new))) => {
                 self.meaning().are_edges(&old) == self.meaning().are_edges(new)
@@ -213,6 +234,7 @@ impl Aft {
             self.waiting.extend(waits.then(|| key.clone()));
             self.routes.insert(key.clone(), Route { rule, group: key.group_of(entry) });
         }
+        self.has_whole_change |= !self.waiting.contains(&key);
     }
 
     fn note_change(&mut self, key: &Key) {

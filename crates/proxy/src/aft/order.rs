@@ -22,6 +22,11 @@ pub struct Held {
 }
 
 impl Held {
+    /// For what follows notifications that have been applied, up to this timestamp.
+    pub fn after(timestamp_ns: Option<i64>) -> Self {
+        Self { due: timestamp_ns.map(|it| (it, 0)), ..Self::default() }
+    }
+
     /// Says whether it has come in time.
     #[must_use]
     pub fn push(&mut self, notification: Notification, now: Instant) -> bool {

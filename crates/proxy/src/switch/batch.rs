@@ -198,10 +198,10 @@ impl Turn<'_> {
     async fn finish(&mut self, mut batch: Batch<'_>) -> Result<Bytes, Status> {
         let unjudged = batch.stopped_by(|it| self.forwards(it));
         if let Some(part) = batch.part(&unjudged) {
-            let _unreported = self.switch.record.lapse();
+            let (_unreported, sent_at) = (self.switch.record.lapse(), std::time::Instant::now());
             let answer = self.switch.forward(batch.caller, encode(&part), PATIENCE).await;
             batch.note_answer(&unjudged, &answer);
-            self.report(batch.caller, applied(&part, &answer));
+            self.report(batch.caller, sent_at, applied(&part, &answer));
         }
         batch.answer()
     }

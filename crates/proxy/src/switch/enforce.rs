@@ -116,6 +116,8 @@ impl Turn<'_> {
             _ => Ok(None),
         };
         let gated = match gated {
+            // It was saved while the proxy only observed, and the switch can't be read until this has passed.
+            Err(_) if action == PipelineAction::Commit && self.switch.is_staged() => None,
             Err(stop) if !self.forwards(&stop) => {
                 let UpdateStatus { canonical_code, message } = stop.status();
                 return Err(Status::new(canonical_code.into(), message));

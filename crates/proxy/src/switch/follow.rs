@@ -8,8 +8,10 @@ use hopcheck_model::Seq;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status};
 
+use super::staging::STAGED;
 use super::{PATIENCE, Switch, Turn, too_slow};
 use crate::grpc::{Method, decode, encode};
+use crate::mapping::TableKind;
 use crate::mirror::{EntryWrite, Mirror};
 use crate::names::Names;
 use crate::p4::{
@@ -18,12 +20,10 @@ use crate::p4::{
 };
 use crate::pipeline::Pipeline;
 use crate::profiles;
-use crate::record::{Record, UNREAD};
+use crate::record::UNREAD;
 
 /// Finds what was written past the proxy.
 const COMPARE_EVERY: Duration = Duration::from_secs(300);
-/// The id of the unmodelled rule of a switch whose pipeline is saved and not committed.
-const STAGED: &str = "staged";
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 const PAUSES: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_secs(4);
 
@@ -52,6 +52,7 @@ impl Switch {
             let has_worked = is_settled
                 && self.turn().await.read_again().await.is_ok()
                 && self.record.is_accepted().await;
+            self.note_if_recorded().await;
             if has_worked {
                 let compare_after = COMPARE_EVERY.mul_f64(rand::random_range(0.5..1.0));
                 drop(timeout(compare_after, self.record.reading_needed()).await);
@@ -62,18 +63,9 @@ impl Switch {
         }
     }
 
-    /// No reading shows that a pipeline is staged, so that is learnt from the record, through any outage.
-    pub async fn recall_staging(&self) -> anyhow::Result<()> {
-        let Record { cluster, switch, .. } = &*self.record;
-        let was_staged = cluster.last_seq(switch).await? > Seq(0)
-            && cluster.has_unmodelled(switch, STAGED).await?;
-        self.is_staged.send_modify(|it| _ = it.get_or_insert(was_staged));
-        Ok(())
-    }
-
     /// Waits until a reading could be reported.
     pub(super) async fn settle(&self) -> Result<Seq, hopcheck_client::Error> {
-        drop(self.is_staged.subscribe().wait_for(Option::is_some).await);
+        drop(self.staging.subscribe().wait_for(Option::is_some).await);
         self.record.settle().await
     }
 
@@ -123,10 +115,7 @@ impl Switch {
         let _turn = self.shared.reads.acquire().await;
         let mut entries = Vec::new();
         if !pipeline.tables.is_empty() {
-            let default =
-                |table_id| TableEntry { table_id, is_default_action: true, ..Default::default() };
-            let wanted = pipeline.with_open_defaults().map(default).chain([TableEntry::default()]);
-            let mut entities = self.read_entities(wanted.map(Entity::from).collect()).await?;
+            let mut entities = self.read_entries(&pipeline).await?;
             if !pipeline.profiles.is_empty() {
                 entities.extend(self.read_profiles(&entities).await?);
             }
@@ -135,6 +124,22 @@ impl Switch {
         }
         let (network, vrfs) = (self.record.cluster.network(), self.shared.config.vrfs.clone());
         Ok(Mirror::new(pipeline, Names { network, vrfs, ports: self.ports.clone() }, entries))
+    }
+
+    /// Some switches have no default entries at all. They will do if only unmodelled tables could have one.
+    async fn read_entries(&self, pipeline: &Pipeline) -> Result<Vec<Entity>, Status> {
+        let default =
+            |table_id| TableEntry { table_id, is_default_action: true, ..Default::default() };
+        let open = Vec::from_iter(pipeline.with_open_defaults());
+        let are_optional = !open.is_empty()
+            && open.iter().all(|it| pipeline.tables[it].kind == Some(TableKind::Unmodelled));
+        let wanted = open.into_iter().map(default).chain([TableEntry::default()]);
+        match self.read_entities(wanted.map(Entity::from).collect()).await {
+            Err(failure) if failure.code() == Code::Unimplemented && are_optional => {
+                self.read_entities(vec![TableEntry::default().into()]).await
+            }
+            read => read,
+        }
     }
 
     async fn read_entities(&self, entities: Vec<Entity>) -> Result<Vec<Entity>, Status> {
@@ -196,12 +201,12 @@ impl Turn<'_> {
     async fn read_again(&mut self) -> Result<(), Status> {
         let record = &self.switch.record;
         let last = self.known.mirror.take();
-        let is_staged = *self.switch.is_staged.borrow();
-        let Some((reading, is_staged)) = record.begin_reading().zip(is_staged) else {
+        let staging = *self.switch.staging.borrow();
+        let Some((reading, staging)) = record.begin_reading().zip(staging) else {
             return Err(Status::unavailable("hopcheck's cluster doesn't answer"));
         };
-        let read = match is_staged {
-            true => Err(Status::unavailable("a pipeline is saved, and not yet committed")),
+        let read = match staging.is_staged {
+            true => Err(Status::unavailable(staging.why())),
             false => {
                 timeout(PATIENCE, self.switch.read()).await.unwrap_or_else(|_| Err(too_slow()))
             }
@@ -212,8 +217,13 @@ impl Turn<'_> {
                 record.finish_reading(reading, &mirror.names.network, mirror.rules(), is_same);
             }
             Err(failure) => {
-                let why = format!("the proxy can't read the switch ({:?})", failure.code());
-                if record.fail_reading(reading, if is_staged { STAGED } else { UNREAD }, why) {
+                let (id, why) = match staging.is_staged {
+                    true => (STAGED, staging.why()),
+                    false => {
+                        (UNREAD, format!("the proxy can't read the switch ({:?})", failure.code()))
+                    }
+                };
+                if record.fail_reading(reading, id, why) {
                     tracing::warn!(switch = %record.switch, problem = failure.message(), "can't read the switch");
                 }
             }

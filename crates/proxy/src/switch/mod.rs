@@ -8,9 +8,10 @@ mod elections;
 mod enforce;
 mod follow;
 mod observe;
+mod staging;
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -23,6 +24,7 @@ use tonic::metadata::MetadataMap;
 use tonic::{Code, Status};
 
 use self::elections::Elections;
+use self::staging::Staging;
 use crate::config::{Aliases, Config, Mode, SwitchConfig};
 use crate::grpc::{Connection, Method, decode};
 use crate::mirror::Mirror;
@@ -49,13 +51,14 @@ pub struct Switch {
     pub connection: Connection,
     pub elections: Elections,
     pub record: Arc<Record>,
-    mode: Mode,
     ports: Aliases,
     shared: Arc<Shared>,
     known: Mutex<Known>,
-    /// A pipeline is saved and not committed, so reads and writes aren't of the tables that forward.
     /// `None` until this proxy has seen one set, or the record has told what an earlier proxy saw.
-    is_staged: watch::Sender<Option<bool>>,
+    staging: watch::Sender<Option<Staging>>,
+    /// What the file said at the start, and what that and the record came to.
+    first_noted: Option<Staging>,
+    recalled: OnceLock<Staging>,
     waiting: Semaphore,
 }
 
@@ -114,12 +117,13 @@ impl Switch {
                 .with_context(|| format!("{:?} needs a `device_id`", own.name))?,
             connection: Connection::new(address, shared.config.switch_tls.as_ref())?,
             elections: Elections::default(),
+            first_noted: Staging::noted(&shared.config, &own.name),
+            recalled: OnceLock::new(),
             record,
-            mode: own.mode.unwrap_or(shared.config.mode),
             ports: own.ports.clone(),
             shared,
             known: Mutex::default(),
-            is_staged: Default::default(),
+            staging: Default::default(),
             waiting: Semaphore::new(MOST_WAITING),
         })
     }
@@ -131,7 +135,7 @@ impl Switch {
         let mut turn = self.turn().await;
         if caller.method == Method::Write {
             let request: WriteRequest = decode(&caller.message)?;
-            if self.mode == Mode::Observe {
+            if self.record.mode == Mode::Observe {
                 return turn.observe_write(&caller, &request).await;
             }
             self.elections.check(
@@ -141,7 +145,7 @@ impl Switch {
             turn.enforce_write(&caller, &request).await
         } else {
             let request: SetPipelineRequest = decode(&caller.message)?;
-            if self.mode == Mode::Observe {
+            if self.record.mode == Mode::Observe {
                 return turn.observe_pipeline(&caller, request.action()).await;
             }
             self.elections.check(

@@ -1,7 +1,11 @@
 //! Forwards a call, and then reports what the switch has done. The cluster holds up nothing.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use foldhash::HashSet;
+use futures::future::OptionFuture;
+use hopcheck_client::Span;
 use tonic::Status;
 
 use super::{Caller, PATIENCE, Turn, is_rejection};
@@ -16,9 +20,9 @@ impl Turn<'_> {
         request: &WriteRequest,
     ) -> Result<Bytes, Status> {
         drop(self.catch_up().await);
-        let _unreported = self.switch.record.lapse();
+        let (_unreported, sent_at) = (self.switch.record.lapse(), Instant::now());
         let answer = self.switch.forward(caller, caller.message.clone(), PATIENCE).await;
-        self.report(caller, applied(request, &answer));
+        self.report(caller, sent_at, applied(request, &answer));
         answer
     }
 
@@ -28,10 +32,16 @@ impl Turn<'_> {
         action: PipelineAction,
     ) -> Result<Bytes, Status> {
         let _unreported = self.switch.record.lapse();
+        let take_back = match action {
+            PipelineAction::VerifyAndSave => Some(self.switch.set_staged(true).await),
+            _ => None,
+        };
         let answer = self.switch.forward(caller, caller.message.clone(), PATIENCE).await;
-        if action != PipelineAction::Verify && !answer.as_ref().is_err_and(is_rejection) {
-            if action == PipelineAction::VerifyAndSave || answer.is_ok() {
-                self.switch.is_staged.send_replace(Some(action == PipelineAction::VerifyAndSave));
+        if answer.as_ref().is_err_and(is_rejection) {
+            OptionFuture::from(take_back).await;
+        } else if action != PipelineAction::Verify {
+            if action != PipelineAction::VerifyAndSave && answer.is_ok() {
+                drop(self.switch.set_staged(false).await);
             }
             self.lose_track();
             drop(self.catch_up().await);
@@ -40,7 +50,12 @@ impl Turn<'_> {
     }
 
     /// As one change, since the order that the switch took them in isn't known.
-    pub(super) fn report(&mut self, caller: &Caller, writes: Option<Vec<EntryWrite>>) {
+    pub(super) fn report(
+        &mut self,
+        caller: &Caller,
+        sent_at: Instant,
+        writes: Option<Vec<EntryWrite>>,
+    ) {
         let (record, is_idle) = (&self.switch.record, writes.as_ref().is_some_and(Vec::is_empty));
         let (Some(writes), Some(mirror), true) =
             (writes, &mut self.known.mirror, record.can_report())
@@ -50,9 +65,9 @@ impl Turn<'_> {
             }
             return self.lose_track();
         };
-        let ops = mirror.apply(writes);
+        let (span, ops) = (Span::until_now(sent_at), mirror.apply(writes));
         if !ops.is_empty() {
-            record.report(&mirror.names.network, &ops, &caller.origin);
+            record.report(span, &mirror.names.network, &ops, &caller.origin);
         }
     }
 }

@@ -10,8 +10,10 @@ pub const STORIES: &[Story] = &[
     ("synced_holders", 3, StoryRun::fill_the_only_synced_copy),
     ("small_disks", 3, StoryRun::return_with_room_for_one_snapshot),
     ("needed_copies", 3, StoryRun::lose_a_peer_of_a_node_that_lacks_room),
-    ("damaged_links", 3, StoryRun::return_with_damage_that_a_snapshot_would_link),
 ];
+
+pub const DAMAGE: &[Story] =
+    &[("damaged_links", 3, StoryRun::return_with_damage_that_a_snapshot_would_link)];
 
 impl StoryRun {
     /// Only a full disk has synced the last entry. The two others must go on.

@@ -7,8 +7,10 @@ pub const STORIES: &[Story] = &[
     ("stalled_followers", 3, StoryRun::stall_a_follower),
     ("full_starts", 3, StoryRun::start_on_a_full_disk),
     ("dead_links", 3, StoryRun::lose_the_links_of_a_follower),
-    ("distant_heirs", 3, StoryRun::reach_only_a_node_that_the_leader_cannot),
 ];
+
+pub const HEIRS: &[Story] =
+    &[("distant_heirs", 3, StoryRun::reach_only_a_node_that_the_leader_cannot)];
 
 impl StoryRun {
     fn stall_the_leader(&mut self, leader: &str) -> Result<(), String> {

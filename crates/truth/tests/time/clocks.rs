@@ -365,21 +365,24 @@ fn sources_that_sign_off_in_an_outage_leave_all_proved() {
     assert!(percent(&stories, |it| it.contains("late:")) >= 10, "the traces prove nothing");
 }
 
+fn last_outage_with_untimed_changes(seed: u64, rng: &mut ChaCha8Rng) -> Trace {
+    let mut trace = Trace { measures: false, restarts: rng.random(), ..last_outage(seed, rng) };
+    trace.failovers_us.extend(rng.random_bool(0.5).then(|| rng.random_range(6_001_000..9_000_000)));
+    // An untimed change may be dated up to the longest wait before it came, so none is that close.
+    if trace.changes[1].1 > trace.changes[0].1 + 200_000 && rng.random_bool(0.75) {
+        trace.changes.iter_mut().filter(|it| it.0.switch == A).for_each(|(change, true_us)| {
+            (change.time_us, *true_us) = (None, change.at_us.unwrap());
+        });
+        trace.changes.sort_by_key(|it| it.1);
+        trace.without_progress = vec![A];
+    }
+    trace
+}
+
 #[test]
 fn and_beside_untimed_changes_and_further_failovers_if_none_measures() {
     check_so_many(200, &[], |seed, rng| {
-        let mut trace = Trace { measures: false, restarts: rng.random(), ..last_outage(seed, rng) };
-        trace
-            .failovers_us
-            .extend(rng.random_bool(0.5).then(|| rng.random_range(6_001_000..9_000_000)));
-        // An untimed change may be dated up to the longest wait before it came, so none is that close.
-        if trace.changes[1].1 > trace.changes[0].1 + 200_000 && rng.random_bool(0.75) {
-            trace.changes.iter_mut().filter(|it| it.0.switch == A).for_each(|(change, true_us)| {
-                (change.time_us, *true_us) = (None, change.at_us.unwrap());
-            });
-            trace.changes.sort_by_key(|it| it.1);
-            trace.without_progress = vec![A];
-        }
+        let trace = last_outage_with_untimed_changes(seed, rng);
         // With the time lost, these are the very reports of prompt sources to nodes that came back fast.
         let is_open = trace.restarts && !trace.without_progress.is_empty();
         if is_open { honest_story(&trace) } else { proved_story(&trace) }
@@ -486,4 +489,54 @@ fn slow_sources_that_share_no_packets_with_others_leave_all_proved() {
         proved_story(&Trace { nodes_skews_us, unmeasured, ..trace })
     });
     assert!(percent(&stories, |it| it.contains("late:")) >= 5, "the traces prove nothing");
+}
+
+/// `b` keeps the time from before the restart, which is 2 s ahead, and its report comes once that date has passed.
+#[test]
+fn a_date_that_may_be_on_the_time_before_a_restart_is_not_taken_to_follow_an_untimed_change() {
+    let changes = [("b", "out", 1000.0, 3500.0), ("a", "b", 2000.0, 2000.0)];
+    let mut trace = trace(&[("a", "out"), ("b", "a")], &changes);
+    trace.changes[1].0.time_us = None;
+    let remeasured_us = |it| (SwitchId(it), if it == 2 { 3_400_000 } else { 500_000 });
+    let story = honest_story(&Trace {
+        nodes_skews_us: vec![(500_000, -2_000_000)],
+        failovers_us: vec![500_000],
+        restarts: true,
+        measures: true,
+        remeasures_us: (0..5).map(remeasured_us).collect(),
+        silences_us: vec![(SwitchId(2), 400_000..3_500_000)],
+        without_progress: vec![A],
+        ..trace
+    });
+    assert!(story.is_ok(), "{story:?}");
+}
+
+/// The nodes are fast, and only `b` doesn't measure. Its first word is a change, just ahead of its progress.
+#[test]
+fn a_clock_that_has_yet_to_be_compared_is_not_believed() {
+    let mut trace = trace(&[], &[("a", "out", 3000.0, 3001.0), ("b", "a", 3500.0, 3501.0)]);
+    (trace.measures, trace.unmeasured) = (true, vec![SwitchId(2)]);
+    trace.silences_us = vec![(SwitchId(2), 0..3_550_000)];
+    let story = honest_story(&Trace { nodes_skews_us: vec![(0, 2_000_000)], ..trace });
+    assert!(story.is_ok(), "{story:?}");
+}
+
+/// All reports take 80 ms, and `out` gets an untimed change while `b`'s is on its way.
+#[test]
+fn a_lag_hides_no_loop_that_stood_whichever_came_first() {
+    let changes =
+        [("b", "a", 600.0, 681.0), ("b", "out", 610.0, 691.0), ("out", "deliver", 675.0, 675.0)];
+    let mut trace = trace(&[], &changes);
+    trace.changes[2].0.time_us = None;
+    trace.without_progress = vec![SwitchId(3)];
+    trace.silences_us = vec![(A, 500_000..900_000)];
+    trace.backlog = Backlog { from_us: -9_000_000, delay_us: 80_000 };
+    let story = honest_story(&trace).unwrap();
+    assert!(story.contains("late:b1:loop"), "{story}");
+}
+
+#[test]
+#[should_panic = "unchecked"]
+fn known_issue_with_the_time_lost_sign_offs_leave_all_proved_beside_untimed_changes_too() {
+    check_so_many(40, &[], |seed, rng| proved_story(&last_outage_with_untimed_changes(seed, rng)));
 }

@@ -66,9 +66,13 @@ fn notices_of<'a>(trace: &Trace, log: &'a Log, index: usize) -> Vec<&'a Notice> 
 
 /// Whether a change's fault is missed, and no line says that the change is unproved.
 pub fn has_silent_miss(trace: &Trace, log: &Log) -> bool {
+    has_silent_miss_past(trace, log, 1000)
+}
+
+pub fn has_silent_miss_past(trace: &Trace, log: &Log, clock_error_us: u64) -> bool {
     let is_unproved = |it: &&Notice| it.unchecked || it.expired;
     let is_silent = |index| !notices_of(trace, log, index).iter().any(is_unproved);
-    trace.tally(log, 1000).missed.iter().any(|it| is_silent(it.0))
+    trace.tally(log, clock_error_us).missed.iter().any(|it| is_silent(it.0))
 }
 
 /// What is wrong with how the trace's doubts ended, if anything.

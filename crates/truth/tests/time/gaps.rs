@@ -1,8 +1,11 @@
 //! Stories in which something other than its own source speaks for a silent switch, or a new leader
 //! has to know how far that source had got. They have the network of [`crate::scripts`].
 
-use hopcheck_model::json::parse_base_line;
-use hopcheck_model::{Change, Edit, Kind, Op, Seq, Step, SwitchId};
+use hopcheck_model::json::{parse_base_line, parse_change};
+use hopcheck_model::{
+    Change, Claim, Edit, Kind, Leads, Op, Premise, Seq, Step, Subject, SwitchId, VrfId,
+};
+use hopcheck_order::Settings;
 
 use crate::scripts::trace;
 use crate::service::Trace;
@@ -141,4 +144,54 @@ fn a_new_leader_knows_that_an_alarm_was_withdrawn() {
         let told = run(&Trace { failovers_us, ..trace.clone() }, 60);
         assert!(told.ends_with("withdrawn:b1 late:b1:loop"), "{told}");
     }
+}
+
+/// Both of `b`'s reports are older than the window, and touch every packet.
+#[test]
+fn in_an_audit_a_harmless_steps_expect_excuses_no_other_step() {
+    let mut trace = trace(&[], &[("b", "a", 200.0, 3000.0), ("b", "a", 400.0, 3000.0)]);
+    let port = ops(&trace, r#"{"op": "set_port", "port": "in", "up": true}"#);
+    trace.changes[0].0.ops.extend(port.clone());
+    let line = br#"{"switch": "b", "seq": 2, "ops": [], "expect": [{"kind": "loop"}]}"#;
+    let expect = parse_change(&trace.network, line).unwrap().expect;
+    (trace.changes[1].0.ops, trace.changes[1].0.expect) = (port, expect);
+    trace.silences_us = silent(1..3, 100..3200);
+    let log = trace.run(Settings::new(1000, 50, 1));
+    let audits = log.notices.iter().map(|it| &it.0).filter(|it| it.audit);
+    assert_eq!(Vec::from_iter(audits.map(|it| (it.seq, it.expected))), [(Seq(1), false)]);
+}
+
+/// For a while, a route of `a` for other addresses puts the prefix in doubt.
+#[test]
+fn a_rewind_is_not_sure_of_a_switch_while_a_route_had_broken_a_premise_about_other_packets() {
+    let story = |from_ms: f64| {
+        let changes = [
+            ("a", "b", 400.0, 401.0),
+            ("a", "b", 900.0, 901.0),
+            ("b", "a", from_ms, 1500.0),
+            ("b", "out", from_ms + 100.0, 1500.0),
+        ];
+        let mut trace = Trace { silences_us: silent(1..2, 950..1700), ..trace(&[], &changes) };
+        trace.silences_us.extend(silent(0..1, 50..1700));
+        let never = ["in"].into_iter().collect();
+        let claim = Claim::Routes {
+            subject: Subject::Prefix("10.0.0.0/8".parse().unwrap()),
+            vrf: VrfId(0),
+            dst: "192.0.2.0/24".parse().unwrap(),
+            arrivals: None,
+            leads: Leads::By { each: Vec::new(), never, unrouted: true },
+        };
+        let premise = Premise { id: "p".into(), claim, why: String::new() };
+        trace.base[1].ops.push(Op::SetPremise(premise.into()));
+        trace.changes[0].0.ops = ops(
+            &trace,
+            r#"{"op": "set_route", "dst": "192.0.2.0/24", "action": {"ports": ["in"]}}"#,
+        );
+        trace.changes[1].0.ops = ops(&trace, r#"{"op": "delete_route", "dst": "192.0.2.0/24"}"#);
+        run(&trace, 60)
+    };
+    let [before, amid, after] = [100.0, 600.0, 1100.0].map(story);
+    let has_alarm = |told: &str| told.contains(":loop") || told.contains("unsafe");
+    assert!(has_alarm(&before) && has_alarm(&after), "{before}; {after}");
+    assert!(!has_alarm(&amid) && amid.contains("expired:b1"), "{amid}");
 }

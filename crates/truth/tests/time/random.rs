@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::endings::has_silent_miss;
+use crate::endings::{has_silent_miss, has_silent_miss_past};
 use crate::service::{Log, Placed, Trace};
 
 const UNSURE_CYCLES: [u64; 4] = [7320346, 7322151, 23002701, 23009179];
@@ -172,6 +172,14 @@ fn run(seeds: impl IntoParallelIterator<Item = u64>, gap_us: u64, error_us: u64)
     run_traces(seeds, error_us, |seed| trace(seed, gap_us, error_us as i64))
 }
 
+/// The trace, if its clocks were right.
+fn by_clocks(trace: &Trace, log: &Log) -> Trace {
+    let mut trace = trace.clone();
+    trace.changes.iter_mut().for_each(|(change, us)| *us = log.find(change).stamp.unwrap().at_us);
+    trace.changes.sort_by_key(|&(_, us)| us);
+    trace
+}
+
 pub fn run_traces(
     seeds: impl IntoParallelIterator<Item = u64>,
     error_us: u64,
@@ -183,13 +191,7 @@ pub fn run_traces(
         check_answers(&trace, &log, seed);
         let delay_us = trace.longest_delay_us(&log, error_us);
         assert!(delay_us <= 1_000_000, "seed {seed}: a late finding is overdue, at {delay_us} µs");
-        let mut by_clocks = trace.clone();
-        by_clocks
-            .changes
-            .iter_mut()
-            .for_each(|(change, us)| *us = log.find(change).stamp.unwrap().at_us);
-        by_clocks.changes.sort_by_key(|&(_, us)| us);
-        let missed = by_clocks.tally(&log, error_us / 2).missed.len();
+        let missed = by_clocks(&trace, &log).tally(&log, error_us / 2).missed.len();
         let mut tally = trace.tally(&log, error_us);
         let excused = trace.excuse_late_findings(&log, &mut tally, error_us);
         (seed, tally, excused, missed, trace.tally(&trace.run_in_arrival_order(), error_us), log)
@@ -283,6 +285,7 @@ fn a_passing_cycle_that_another_order_lacks_is_never_shown() {
         check_answers(&trace, &log, seed);
         assert!(trace.tally(&log, 1000).phantoms.is_empty(), "seed {seed}");
         assert!(!has_silent_miss(&trace, &log), "seed {seed}");
+        assert!(!has_silent_miss_past(&by_clocks(&trace, &log), &log, 500), "seed {seed}");
     }
 }
 

@@ -11,10 +11,10 @@ use hopcheck_model::{
     SwitchId,
 };
 use hopcheck_oracle::Oracle;
-use hopcheck_order::review::{Action, Gap, Memory, Recall, Review, Reviewer, Task};
+use hopcheck_order::review::{Action, Memory, Recall, Review, Reviewer, Task};
 use hopcheck_order::{
-    Coverage, Event, HandedTime, OpenCase, Progress, Reached, Roster, Sequencer, Settings, Stamp,
-    Status,
+    Coverage, Event, GapPage, HandedTime, OpenCase, Progress, Reached, Roster, Sequencer, Settings,
+    Stamp, Status,
 };
 use hopcheck_rewind::History;
 use hopcheck_truth::{Alarm, Installed, Tally, may_have_stood};
@@ -111,7 +111,7 @@ pub struct Log {
     memory: Memory,
     roster: Roster,
     reached: Reached,
-    gaps: BTreeMap<usize, Vec<Gap>>,
+    gaps: BTreeMap<usize, GapPage>,
     /// The other log nodes hear of it, and hold it against true time.
     time: Option<HandedTime>,
     was_level: bool,

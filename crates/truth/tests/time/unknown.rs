@@ -288,6 +288,6 @@ fn a_report_that_a_resync_has_overtaken_keeps_its_time() {
         let has_loop = trace.alarms(&log).iter().any(|it| it.witness.kind == Kind::Loop);
         let told = told(&trace, &log);
         assert_eq!(has_loop, a1 == "b", "{told}");
-        assert!(has_loop || !told.contains("loop"), "{told}");
+        assert!(has_loop || told == "safe safe safe safe", "{told}");
     }
 }

@@ -41,6 +41,7 @@ impl Leader {
     /// The cluster has come to this format.
     pub fn handle_format(&mut self, format: Format) {
         self.reviewer.gives_afters = format >= Format::SECOND;
+        self.tells_lines_apart = format >= Format::SECOND;
     }
 
     /// The time that gateways are to tell, and what the next leader needs to carry it on.
@@ -82,7 +83,7 @@ impl Leader {
         self.sequencer.set_has_room(self.wants_changes());
         self.log_roster();
         self.log_level();
-        self.sequencer.retain_refusals(|it| self.gating.blind.lacks_something_of(it));
+        self.sequencer.settle_all_refusals(|it| self.gating.blind.first_owed_us(it));
         self.log_gaps();
         if !self.can_place() {
             return;

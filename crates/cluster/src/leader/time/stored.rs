@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use hopcheck_ledger::{Entry, Error, Head};
 use hopcheck_model::{Position, Seq, SwitchId};
-use hopcheck_order::review::{Gap, Memory};
-use hopcheck_order::{Coverage, Enrolment, Reached, Roster};
+use hopcheck_order::review::Memory;
+use hopcheck_order::{Coverage, Enrolment, GapPage, Reached, Roster};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -44,7 +44,9 @@ pub fn coverage(head: &Head) -> Result<Coverage, Error> {
         if name == REACHED {
             coverage.insert_reached(&decode_current(bytes)?);
         } else if name.starts_with(GAPS) {
-            coverage.insert_gaps(&decode_current::<Vec<_>>(bytes)?);
+            let earlier =
+                |_| decode_current(bytes).map(|gaps| GapPage { gaps, ..GapPage::default() });
+            coverage.insert_gaps(&decode_current(bytes).or_else(earlier)?);
         }
     }
     Ok(coverage)
@@ -74,8 +76,8 @@ pub fn roster_entry(page: usize, switches: &[Enrolment]) -> Entry {
     entry(&format!("{ROSTER}{page}"), &switches)
 }
 
-pub fn gaps_entry(page: usize, gaps: &[Gap]) -> Entry {
-    entry(&format!("{GAPS}{page}"), &gaps)
+pub fn gaps_entry(page: usize, gaps: &GapPage) -> Entry {
+    entry(&format!("{GAPS}{page}"), gaps)
 }
 
 pub fn reached_entry(reached: &Reached) -> Entry {
@@ -100,6 +102,7 @@ fn decode<T: DeserializeOwned>(bytes: &Bytes) -> Result<T, Error> {
 
 #[cfg(test)]
 mod tests {
+    use hopcheck_order::review::Gap;
     use hopcheck_order::{Progress, Sequencer, Settings};
 
     use super::*;
@@ -143,6 +146,19 @@ mod tests {
         apply(&mut head, Entry::value(OLD_LEAD, 2, &-4_000_000i64));
         migration(&head, &read(&head).unwrap().0).into_iter().for_each(|it| apply(&mut head, it));
         assert_eq!((read(&head).unwrap().0, head.blobs.len()), (memory, 1));
+    }
+
+    #[test]
+    fn a_page_of_gaps_is_read_with_or_without_its_silences() {
+        let gaps = vec![Gap { switch: SwitchId(1), known_us: 2, until_us: 3 }];
+        let (mut head, page) =
+            (Head::default(), GapPage { gaps: gaps.clone(), ..GapPage::default() });
+        let read = [entry("time.gaps.0", &gaps), gaps_entry(0, &page)].map(|it| {
+            apply(&mut head, it);
+            assert_eq!(decode_current::<Vec<Gap>>(&head.blobs["time.gaps.0"]).unwrap(), gaps);
+            format!("{:?}", coverage(&head).unwrap())
+        });
+        assert_eq!(read[0], read[1]);
     }
 
     #[test]

@@ -192,27 +192,116 @@ fn a_new_leader_takes_the_confirmation_of_an_overdue_change_at_its_word() {
 }
 
 #[test]
-#[should_panic(expected = "the record lacks it")]
-fn known_issue_a_change_that_lands_after_a_report_replaced_it_leaves_its_switch_blind() {
+fn a_change_that_lands_after_a_report_replaced_it_leaves_its_switch_blind() {
     let mut world = ring_world();
     world.pass("s1", A);
     world.must_be_clear("s1", 1);
     world.report("s1", 2, &[&out_of(A, "right")]);
     world.confirm("s1", 1);
-    assert!(!world.leader.status().blind_spots.is_empty(), "the record lacks it");
+    world.replace_leader_after(0);
+    assert_eq!(world.blind(), ["s1"], "the record lacks it");
+}
+
+#[test]
+fn a_resync_ends_a_clear_change_only_once_its_sender_has_spoken_or_its_time_is_over() {
+    for (lands, fails_over) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut world = ring_world();
+        world.pass("s1", A);
+        world.must_be_clear("s1", 1);
+        world.submit(crate::gate_blind::resync(2));
+        world.verdict(1);
+        fails_over.then(|| world.replace_leader_after(0));
+        if lands {
+            world.pass("s2", A);
+            let behind = world.wait("s2", 1);
+            assert!(world.still_waits(behind));
+            world.confirm("s1", 1);
+            assert!(matches!(world.told(behind), InstallAnswer::GateAgain(_)));
+        } else {
+            world.ticks(31 * SECOND);
+            world.pass("s2", A);
+            world.must_be_clear("s2", 1);
+        }
+        assert_eq!(world.blind().len(), usize::from(lands));
+    }
+}
+
+#[test]
+fn a_change_that_lands_after_another_has_undone_it_is_not_forgotten() {
+    for is_rolled_back_first in [false, true] {
+        let mut world = ring_world();
+        world.pass("s0", A);
+        world.must_be_clear("s0", 1);
+        let sender = Some("another".into());
+        let undo = Undo { switch: "s0".into(), seq: Seq(1), attempt: 1 << 50, sender };
+        let undo = world.leader.undo(undo).unwrap();
+        crate::undo::finish(&mut world, undo).unwrap();
+        match is_rolled_back_first {
+            true => world.confirm("s0", 2),
+            false => world.replace_leader_after(0),
+        }
+        world.confirm("s0", 1);
+        world.ticks(31 * SECOND);
+        assert_eq!(world.leader.status().overdue.len(), usize::from(!is_rolled_back_first));
+        assert_eq!(world.blind().len(), usize::from(is_rolled_back_first));
+    }
 }
 
 /// Over HTTP its sender has no verdict until every line has one.
 #[test]
-#[should_panic(expected = "it counts as installed")]
-fn known_issue_a_change_stays_pending_while_another_line_of_its_call_is_held() {
+fn a_change_stays_pending_while_another_line_of_its_call_is_held() {
     let mut world = ring_world();
     let lines = [("s0", ""), ("s3", r#""seq": 2,"#)];
     for (line, (switch, more)) in (1..).zip(lines) {
         world.submit_under(1, line, world.change(switch, more, &[&out_of(A, "host")]));
     }
-    world.ticks(32 * SECOND);
+    let withhold =
+        |world: &mut World| world.ask_about_install("s0", Seq(1), InstallStage::Withheld);
+    for _ in 0..8 {
+        world.ticks(4 * SECOND);
+        withhold(&mut world);
+    }
     world.pass("s1", A);
     let behind = world.wait("s1", 1);
     assert!(world.still_waits(behind), "it counts as installed");
+    // The held line may be waiting for what that sender does next.
+    withhold(&mut world);
+    assert_eq!(world.told(behind), gate_again(LATE));
+    world.ticks(31 * SECOND);
+    assert!(world.leader.status().overdue.iter().all(|it| it.0 != "s0"));
+}
+
+#[test]
+fn a_new_leader_sees_that_a_report_overwrites_an_overdue_change() {
+    for port in ["right", "host"] {
+        let mut world = ring_world();
+        world.pass("s1", A);
+        world.must_be_clear("s1", 1);
+        world.ticks(31 * SECOND);
+        world.replace_leader();
+        world.pass("s2", A);
+        world.report("s1", 2, &[&out_of(A, port)]);
+        world.confirm("s1", 1);
+        let behind = world.wait("s2", 1);
+        assert_eq!(
+            world.told(behind),
+            gate_again("s1 seq 1, which a report has since overwritten")
+        );
+        assert_eq!(world.blind().is_empty(), port == "host");
+    }
+}
+
+#[test]
+fn a_new_leader_knows_which_steps_took_back_what_was_never_installed() {
+    let mut world = ring_world();
+    world.pass("s0", A);
+    world.must_be_clear("s0", 1);
+    world.take_back("s0", 1);
+    world.replace_leader_after(0);
+    assert_eq!(world.leader.retractions(), [Position(2)]);
+    world.ticks(SECOND);
+    world.leader.uninstalled(Position(2), Position(2)).unwrap();
+    world.ticks(SECOND);
+    world.replace_leader_after(0);
+    assert_eq!(world.leader.retractions(), []);
 }

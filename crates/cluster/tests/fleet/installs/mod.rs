@@ -18,7 +18,7 @@ use crate::world::{TICK_US, World};
 const SECOND: usize = (1_000_000 / TICK_US) as usize;
 
 impl World {
-    fn pass(&mut self, switch: &str, dst: &str) {
+    pub fn pass(&mut self, switch: &str, dst: &str) {
         let ticket = self.gate(switch, "", &[&out_of(dst, "host")]);
         self.fate(ticket).unwrap();
     }
@@ -42,7 +42,7 @@ impl World {
         self.installs[ticket].1.is_none()
     }
 
-    fn take_back(&mut self, switch: &str, seq: u64) {
+    pub fn take_back(&mut self, switch: &str, seq: u64) {
         let undo = self.undo(switch, Seq(seq), 1 << 50 | self.leader.now_us());
         crate::undo::finish(self, undo).unwrap();
     }

@@ -236,6 +236,22 @@ fn count_without_end(scene: &mut Scene) {
 }
 
 #[test]
+fn the_step_that_makes_an_audit_whole_is_not_firmly_blamed_for_an_earlier_repair() {
+    let mut scene = Scene::new(Settings::default());
+    scene.world.submit("spine1", vec![route("10.0.0.6/31", "discard".into())]);
+    let ends = Vec::from_iter((1..=16).map(|it| json!({"dst": format!("10.0.0.{}", 128 + it)})));
+    let nested = ["10.0.0.128/25", HOSTS[0]].map(|it| route(it, json!({"encap": ends})));
+    scene.world.submit("spine2", nested.into());
+    scene.world.submit("spine1", vec![unroute("10.0.0.6/31")]);
+    scene.world.submit("spine2", ["10.0.0.128/25", HOSTS[0]].map(unroute).into());
+    scene.leader.track(&scene.world.ledger(), &[], scene.now_ms, false);
+    let all = scene.leader.tracker.register.cleared_faults();
+    let own = all.into_iter().find(|it| it.fault.cause.starts_with("spine1 has a null route"));
+    let cleared = own.unwrap().cleared.unwrap();
+    assert!(cleared.position == Position(3) || cleared.unsure, "{cleared:?}");
+}
+
+#[test]
 fn a_probe_that_becomes_too_complex_clears_no_fault() {
     let [_, mut scene] = Scene::of_both_sizes();
     scene.lead("spine1", HOSTS[0], &[]);

@@ -111,3 +111,15 @@ fn a_loss_goes_on_paging_behind_a_deny_that_came_while_its_host_port_was_down() 
     }
     assert_eq!(scene.settle(), 1);
 }
+
+#[test]
+fn so_it_does_when_its_own_route_comes_to_deny_it() {
+    let subnets = subnets(1);
+    let mut scene = with_subnets(&subnets);
+    scene.lead("tor1", &subnets[0], &[]);
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit("tor2", vec![route(&subnets[0], "deny".into())]);
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit("tor1", vec![unroute(&subnets[0])]);
+    assert_eq!(scene.settle(), 0);
+}

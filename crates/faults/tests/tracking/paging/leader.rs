@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_cluster::message::Restore;
+use hopcheck_cluster::message::{BlindSpot, Restore};
 use hopcheck_cluster::{Uninstalled, reads};
 use hopcheck_faults::sweep::{Found, Origin, Swept};
 use hopcheck_faults::{Conditions, Limits, Outbox, Pages, Register, Situation, Tracker, stored};
@@ -37,6 +37,7 @@ pub struct Leader {
     pub restore: Option<Restore>,
     pub awaits_a_resync: bool,
     pub uninstalled: Uninstalled,
+    pub blind: Vec<BlindSpot>,
 }
 
 impl Leader {
@@ -58,6 +59,7 @@ impl Leader {
             restore: None,
             awaits_a_resync: false,
             uninstalled: Uninstalled::default(),
+            blind: Vec::new(),
         }
     }
 
@@ -121,7 +123,12 @@ impl Leader {
     /// What `hopcheck faults --quick` lists.
     pub fn open_faults(&self, ledger: &Ledger, waivers: &[Waiver]) -> Vec<TrackedFault> {
         let (tracked, setup) = (self.tracker.register.open_faults(waivers), ledger.head().setup);
-        self.pages.paging(&ledger.head()).complete(tracked, waivers, &setup.unwrap().network)
+        self.pages.paging(&ledger.head()).complete(
+            tracked,
+            &self.tracker.register,
+            waivers,
+            &setup.unwrap().network,
+        )
     }
 
     pub fn faults(&self, waivers: &[Waiver]) -> String {
@@ -227,7 +234,7 @@ impl Leader {
             waivers,
             accepted: &[],
             placed: head.position,
-            blind_spots: &[],
+            blind_spots: &self.blind,
             unmodelled: None,
             stored: head.stored,
             after_ms: self.after_ms,
@@ -261,6 +268,7 @@ impl Leader {
             after_ms,
             restore: self.restore,
             awaits_a_resync: self.awaits_a_resync,
+            blind: Some(self.blind.clone()),
             retractions: self.uninstalled.retractions.clone(),
             now_ms,
         }

@@ -28,7 +28,11 @@ struct Facts {
     /// It was delivered, and no longer is, and nobody meant that.
     debt: Option<Debt>,
     meant: BTreeSet<Cause>,
+    /// Those of them that took over while nothing delivered it.
+    provisional: BTreeSet<Cause>,
     shared: Vec<Shared>,
+    /// The entries' losses that nobody expected.
+    strays: BTreeSet<Finding>,
 }
 
 /// An expected fault that has a root cause in common with mistakes.
@@ -42,6 +46,8 @@ struct Shared {
 struct Debt {
     since: Position,
     rack: SwitchId,
+    /// No route to a host had ended.
+    is_indirect: bool,
     claimed: Prefix,
     lost: Prefix,
     /// The switches that withdrew it on purpose, each with the length of the route that it replaced.
@@ -69,9 +75,14 @@ impl Model {
         step.ops().for_each(|(switch, op)| self.now.tables[switch.index()].apply(op));
         for (header, facts) in &mut self.facts {
             facts.follow_debt(header, (position, step), [&before, &self.now]);
+            if facts.meant.is_empty() && facts.shared.is_empty() {
+                facts.strays = before.entry_losses(header);
+                facts.strays.retain(|_| before.is_delivered(header));
+            }
             for kind in [Kind::Loop, Kind::BlackHole] {
                 facts.follow_causes(header, (kind, step), [&before, &self.now]);
             }
+            facts.follow_strays(header, step, [&before, &self.now]);
         }
     }
 
@@ -169,20 +180,38 @@ impl Facts {
         [old, new]: [&Cut; 2],
     ) {
         let expected = Vec::from_iter(expecting(step, Kind::BlackHole, header));
-        if !new.claimers(header).is_empty() {
+        if new.is_delivered(header) {
             self.debt = None;
-        } else if let Some(&rack) = old.claimers(header).first() {
-            let claimed = old.route(rack, header).unwrap().0;
-            let longer = new.route(rack, header).map(|it| it.0).filter(|it| claimed.covers(*it));
+        } else if old.is_delivered(header) {
+            let ends = old.oracle.ends_from(header, &ALL);
+            let home =
+                old.claimers(header).into_iter().find(|&it| ends.contains(&(it, End::Delivered)));
+            let left = home.filter(|it| !new.claimers(header).contains(it));
+            let filtered = step.ops().find_map(|(_, op)| match op {
+                Op::SetFilter(it) if it.matching.holds(header) => it.matching.dst?.as_prefix(),
+                _ => None,
+            });
+            let rack = left.unwrap_or(step.changes[0].switch);
+            let claimed = left
+                .map(|it| old.route(it, header).unwrap().0)
+                .or(filtered)
+                .unwrap_or(host(header));
+            let longer = left
+                .and_then(|it| new.route(it, header))
+                .map(|it| it.0)
+                .filter(|it| claimed.covers(*it));
             let debt = Debt {
                 since,
                 rack,
+                is_indirect: left.is_none(),
                 claimed,
                 lost: longer.unwrap_or(claimed),
                 retired: BTreeMap::new(),
                 is_in_doubt: false,
             };
-            self.debt = (expected.is_empty() && link_owner(header) != Some(rack)).then_some(debt);
+            self.debt = (expected.is_empty()
+                && home.is_none_or(|it| link_owner(header) != Some(it)))
+            .then_some(debt);
         } else if let Some(debt) = &mut self.debt {
             debt.retired.retain(|switch, length| !new.leads_on(*switch, header, *length));
             let writes = |op: &Op| {
@@ -191,6 +220,7 @@ impl Facts {
             for (switch, _) in step.ops().filter(|it| writes(it.1)) {
                 let is_about_it = |it: &&Match| {
                     switch == debt.rack
+                        || debt.is_indirect && old.claimers(header).contains(&switch)
                         || it.dst.is_some_and(|dst| debt.claimed.covers(dst.enclosing()))
                 };
                 let length = old.route(switch, header).map_or(0, |it| it.0.length());
@@ -199,6 +229,32 @@ impl Facts {
                 if is_withdrawn && expected.iter().any(is_about_it) {
                     debt.retired.entry(switch).or_insert(length);
                 }
+            }
+        }
+    }
+
+    fn follow_strays(&mut self, header: &Header, step: &Step, [old, new]: [&Cut; 2]) {
+        self.strays = &self.strays & &new.entry_losses(header);
+        if expecting(step, Kind::BlackHole, header).next().is_some() {
+            self.strays.clear();
+        } else if old.is_delivered(header) || new.is_delivered(header) {
+            self.strays.extend(&new.entry_losses(header) - &old.entry_losses(header));
+        }
+        let meant = self.meant.clone();
+        for cause in meant.iter().filter(|_| new.is_delivered(header)) {
+            let mut mistakes = self.strays.clone();
+            mistakes.retain(|it| {
+                let Site::Entry(entry, _) = it.site else { return false };
+                let own = new.losses(header, &[entry], true);
+                own.contains(cause) && own.is_subset(&meant)
+            });
+            if !mistakes.is_empty() {
+                self.provisional.remove(cause);
+                self.shared.push(Shared {
+                    kind: Kind::BlackHole,
+                    cause: self.meant.take(cause),
+                    mistakes,
+                });
             }
         }
     }
@@ -218,6 +274,9 @@ impl Facts {
         );
         let is_expected =
             expecting(step, kind, header).any(|it| !added.is_empty() || it.dst.is_some());
+        if cuts[1].is_delivered(header) {
+            self.meant = &self.meant - &std::mem::take(&mut self.provisional);
+        }
         for it in self.shared.iter_mut().filter(|it| it.kind == kind) {
             it.mistakes.retain(|it| has.contains(it));
             it.mistakes.extend(added.iter().filter(|_| !is_expected).cloned());
@@ -231,6 +290,9 @@ impl Facts {
             } else if !added.is_empty() {
                 self.shared.push(Shared { kind, cause: None, mistakes: steps });
             }
+            if self.owed().is_none() && !cuts.iter().any(|it| it.is_delivered(header)) {
+                self.meant.extend(&(&is_listed - &was_listed) & &old);
+            }
         } else if is_worse {
             let is_joined =
                 |it: &Cause| if new.contains(it) { begun.is_empty() } else { kind == Kind::Loop };
@@ -239,11 +301,15 @@ impl Facts {
             }
         } else if !is_worse && !was_listed.is_empty() && was_listed.is_subset(&self.meant) {
             self.meant.extend(&begun & &is_listed);
+            if kind == Kind::BlackHole && !cuts[1].is_delivered(header) {
+                self.provisional.extend(&begun & &is_listed);
+            }
         }
         for it in self.shared.extract_if(.., |it| it.mistakes.is_empty()) {
             self.meant.extend(it.cause.map_or(new.clone(), |cause| [cause].into()));
         }
         self.meant.retain(|it| it.0 != kind || new.contains(it));
+        self.provisional = &self.provisional & &self.meant;
     }
 }
 
@@ -278,6 +344,11 @@ impl Cut {
             && !self.ways(switch, header).is_empty()
     }
 
+    fn entry_losses(&self, header: &Header) -> BTreeSet<Finding> {
+        let all = self.oracle.all_findings_of(header).into_iter();
+        all.filter(|it| it.kind == Kind::BlackHole && matches!(it.site, Site::Entry(..))).collect()
+    }
+
     fn is_delivered(&self, header: &Header) -> bool {
         self.oracle.ends_from(header, &ALL).iter().any(|it| it.1 == End::Delivered)
     }
@@ -298,7 +369,12 @@ impl Cut {
         }
         let round = |knot| format!("packets go round {}", Vec::from_iter(knot).join(", "));
         causes.extend(knots.into_iter().map(|it| (Kind::Loop, round(it))));
-        for entry in RACKS {
+        &causes | &self.losses(header, &RACKS, is_due)
+    }
+
+    fn losses(&self, header: &Header, entries: &[SwitchId], is_due: bool) -> BTreeSet<Cause> {
+        let (named, mut causes) = (|it: SwitchId| self.network().switch_name(it), BTreeSet::new());
+        for &entry in entries {
             for (switch, end) in self.oracle.ends_from(header, &[entry]) {
                 // Only the translated header gets any further than its entry.
                 let is_outside = host(header) == OUTSIDE.parse().unwrap();

@@ -1,7 +1,7 @@
 //! What is retired after a restore stays so, whenever the switches resync and the lost log's debts come.
 
 use hopcheck_cluster::message::Restore;
-use hopcheck_model::{Change, Op, Scope, Seq};
+use hopcheck_model::{Change, Op, Scope, Seq, SwitchId};
 use serde_json::json;
 
 use super::cases::Scene;
@@ -32,12 +32,17 @@ enum Event {
 }
 use Event::*;
 
-fn resync(scene: &mut Scene, keeps_it: bool) {
+pub fn tables_of(scene: &Scene, own: SwitchId) -> Vec<Op> {
     let (ledger, mut ops) = (scene.world.ledger(), vec![Op::Clear]);
-    let tor2 = scene.world.oracle.network().switch_id("tor2").unwrap();
     for rules in ledger.tables(&Scope::everything(), ledger.head().position).unwrap() {
-        rules.unwrap().for_each(|switch, op| ops.extend((switch == tor2).then(|| op.clone())));
+        rules.unwrap().for_each(|switch, op| ops.extend((switch == own).then(|| op.clone())));
     }
+    ops
+}
+
+pub fn resync(scene: &mut Scene, keeps_it: bool) {
+    let tor2 = scene.world.oracle.network().switch_id("tor2").unwrap();
+    let mut ops = tables_of(scene, tor2);
     ops.retain(|op| keeps_it || op.route().is_none_or(|(_, dst)| dst.to_string() != NEW));
     scene.world.record(Change { resync: true, ..Change::new(tor2, Seq(0), ops) }.into());
 }

@@ -1,5 +1,6 @@
 //! A small fabric that is broken and mended at random. It has so few headers that each can be followed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use hopcheck_log::Machine;
 use hopcheck_model::input::Input;
 use hopcheck_model::{
     Change, Edit, Expect, Header, Judgement, Kind, Match, Network, Op, Position, Prefix, Scope,
-    Seq, Step, Targets, VrfId, Waiver, json,
+    Seq, Step, SwitchId, Targets, VrfId, Waiver, json,
 };
 use hopcheck_oracle::Oracle;
 use rand::prelude::*;
@@ -57,7 +58,7 @@ pub struct World {
     machine: LedgerMachine,
     _dir: tempfile::TempDir,
     entries: u64,
-    seqs: [u64; 4],
+    seqs: BTreeMap<SwitchId, u64>,
     /// What takes back each step that hasn't been.
     undos: Vec<Step>,
 }
@@ -90,7 +91,7 @@ pub fn port(name: &str, up: bool) -> Vec<Value> {
     vec![json!({"op": "set_port", "port": name, "up": up})]
 }
 
-fn change(network: &Network, switch: &str, ops: Vec<Value>) -> Change {
+pub fn change(network: &Network, switch: &str, ops: Vec<Value>) -> Change {
     let line = json!({"switch": switch, "ops": ops}).to_string();
     json::parse_proposal(network, line.as_bytes()).unwrap()
 }
@@ -116,6 +117,16 @@ impl World {
             base.push(("tor1", vec![route(OUTSIDE, translation)]));
             base.push(("tor2", vec![route(OUTSIDE, "deny".into())]));
         }
+        Self::of(network, base, seed, settings)
+    }
+
+    /// Another network, for a test that makes its own steps.
+    pub fn of(
+        network: Arc<Network>,
+        base: Vec<(&str, Vec<Value>)>,
+        seed: u64,
+        settings: Settings,
+    ) -> Self {
         let (mut rules, mut targets) = (Rules::default(), Targets::default());
         let mut engine = Engine::new(network.clone(), Scope::everything());
         let mut oracle = Oracle::new(network.clone());
@@ -152,6 +163,10 @@ impl World {
 
     pub fn ledger(&self) -> Ledger {
         self.machine.ledger()
+    }
+
+    pub fn inverse(&self, step: &Step) -> Step {
+        self.engine.inverse(step)
     }
 
     /// Whether an audit would list a fault for the header.
@@ -269,8 +284,9 @@ impl World {
         }
         let mut step = own.clone();
         for change in &mut step.changes {
-            self.seqs[change.switch.index()] += 1;
-            change.seq = Seq(self.seqs[change.switch.index()]);
+            let seq = self.seqs.entry(change.switch).or_default();
+            *seq += 1;
+            change.seq = Seq(*seq);
         }
         step.expect.extend(self.waivers.iter().map(|it| it.expect.clone()));
         step.entangled = self.targets.note_step(&step);

@@ -122,6 +122,12 @@ impl<'a> RunningConfig<'a> {
                 let ports = forwarding.map(|it| it.0.clone()).collect();
                 doubt(device, &ports, &[Stage::In], to(Prefix::all(family)), &line.text());
             }
+            ["ip" | "ipv6", "route", "vrf", vrf, dst, ref rest @ ..] => {
+                note_route(device, vrf, dst, rest)
+            }
+            ["ip" | "ipv6", "route", dst, ref rest @ ..] => {
+                note_route(device, &DEFAULT_VRF, dst, rest)
+            }
             ["arp", "vrf", vrf, ip, mac, "arpa", ..] => fix_neighbour(device, vrf, ip, mac),
             ["arp", ip, mac, "arpa", ..] => fix_neighbour(device, &DEFAULT_VRF, ip, mac),
             ["ipv6", "neighbor", .., ip, port, mac] if let Ok(ip) = ip.parse() => {
@@ -203,6 +209,13 @@ fn decap_addresses(group: &ConfigLine) -> Option<Vec<Prefix>> {
     let all = group.settings(&["tunnel", "decap-ip"]).map(|it| it.first()?.parse().ok());
     let all = all.collect::<Option<Vec<_>>>()?;
     (!all.is_empty() && !group.has(&["tunnel", "decap-interface"])).then_some(all)
+}
+
+/// Its distance follows its port or gateway, and comes before any keyword.
+fn note_route(device: &mut Device, vrf: &str, dst: &str, rest: &[&str]) {
+    let words =
+        rest.iter().take_while(|it| !matches!(**it, "tag" | "name" | "metric" | "label" | "vni"));
+    words.for_each(|it| device.note_static_route(vrf, dst, it));
 }
 
 fn fix_neighbour(device: &mut Device, vrf: &str, ip: &str, mac: &str) {

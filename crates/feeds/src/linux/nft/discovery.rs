@@ -179,7 +179,7 @@ fn dropping(
         return Ok(Vec::new());
     }
     bases.retain(|it| it.hook != Hook::Forward);
-    let hooks = in_order(&bases, false);
+    let hooks = in_order(&bases, PacketSort::Discovery(message), false);
     // The kernel tracks no connection for these.
     let untrack = [ChainRule::always("", [RuleStep::assign(CT_STATE, UNTRACKED)])];
     let ways = [(Stage::In, hooks.arriving), (Stage::Out, hooks.leaving)]

@@ -139,12 +139,12 @@ fn must_be_listed(object: &Value) -> anyhow::Result<()> {
 
 pub(super) fn add_objects(device: &mut Device, objects: &[Value]) -> anyhow::Result<()> {
     let (bases, chains) = Ruleset::read(device, objects, PacketSort::Routed)?;
-    let mut policy = Policy { chains, orders: vec![in_order(&bases, false)] };
+    let mut policy = Policy { chains, orders: vec![in_order(&bases, PacketSort::Routed, false)] };
     // Chains of one priority run in the reverse of the order that they were added in, which isn't listed.
     if order_matters(&bases, &policy.chains) {
-        policy.orders.push(in_order(&bases, true));
+        policy.orders.push(in_order(&bases, PacketSort::Routed, true));
     }
-    let doubts = output::doubts(device, objects)?;
+    let doubts = output::doubts(device, &policy, objects)?;
     policy.orders.iter_mut().for_each(|it| it.originating.extend_from_slice(&doubts));
     device.policy = policy.into();
     nat::doubt_ranges(device, objects);
@@ -161,7 +161,7 @@ struct BaseChain {
     rule: ChainRule,
 }
 
-fn in_order(bases: &[BaseChain], reverses_ties: bool) -> Hooks {
+fn in_order(bases: &[BaseChain], reading: PacketSort, reverses_ties: bool) -> Hooks {
     let status =
         RuleStep::Assign { variable: CT_STATUS, mask: UNSURE, value: policy::Value::Unknown };
     let track = ChainRule::new(
@@ -170,7 +170,7 @@ fn in_order(bases: &[BaseChain], reverses_ties: bool) -> Hooks {
         [RuleStep::assign(CT_STATE, NEW), status],
     );
     let conntrack = BaseChain {
-        hook: Hook::Prerouting,
+        hook: if matches!(reading, PacketSort::Own) { Hook::Output } else { Hook::Prerouting },
         priority: (CONNTRACK_PRIORITY, i64::MIN),
         family: None,
         rule: track.clone(),
@@ -193,29 +193,31 @@ fn in_order(bases: &[BaseChain], reverses_ties: bool) -> Hooks {
     hooks
 }
 
+impl BaseChain {
+    /// Whether it does more than accept and drop.
+    fn writes(&self, chains: &[Vec<ChainRule>]) -> bool {
+        use RuleStep::{Assign, End, Masquerade, Scramble, Set, Unmodelled};
+        let mut writes = false;
+        self.rule.visit_reached(chains, |rule| {
+            writes |= rule.steps.iter().any(|it| {
+                matches!(
+                    it,
+                    Set(_)
+                        | Assign { .. }
+                        | Masquerade(_)
+                        | Scramble(_)
+                        | Unmodelled(_)
+                        | End(Action::Deliver)
+                )
+            });
+        });
+        writes
+    }
+}
+
 /// Chains that only accept and drop come to the same in any order.
 fn order_matters(bases: &[BaseChain], chains: &[Vec<ChainRule>]) -> bool {
-    let writes = |base: &BaseChain| {
-        let (mut open, mut seen, mut writes) = (vec![&base.rule], BTreeSet::new(), false);
-        while let Some(rule) = open.pop() {
-            rule.visit(&mut |rule| {
-                for step in &rule.steps {
-                    match step {
-                        RuleStep::Call(chain) | RuleStep::Goto(chain) if seen.insert(*chain) => {
-                            open.extend(&chains[*chain])
-                        }
-                        RuleStep::Set(_)
-                        | RuleStep::Assign { .. }
-                        | RuleStep::Masquerade(_)
-                        | RuleStep::Scramble(_) => writes = true,
-                        RuleStep::Unmodelled(_) | RuleStep::End(Action::Deliver) => writes = true,
-                        _ => {}
-                    }
-                }
-            });
-        }
-        writes
-    };
+    let writes = |base: &BaseChain| base.writes(chains);
     let tie = |a: &BaseChain, b: &BaseChain| {
         let is_nat = |it: &BaseChain| it.priority.1 != i64::MIN;
         let is_level =

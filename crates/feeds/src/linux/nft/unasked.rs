@@ -26,13 +26,20 @@ struct Dropped {
 pub(super) struct Chains {
     pub rules: Vec<ChainRule>,
     pub called: Vec<Vec<ChainRule>>,
+    /// They do more than accept and drop.
+    pub writes: bool,
 }
 
 impl Chains {
     pub fn read(device: &Device, objects: &[Value], reading: PacketSort) -> anyhow::Result<Chains> {
         let (bases, called) = Ruleset::read(device, objects, reading)?;
-        let hooks = in_order(&bases, false);
-        Ok(Chains { rules: [hooks.arriving, hooks.forwarding, hooks.leaving].concat(), called })
+        let hooks = in_order(&bases, reading, false);
+        let writes = bases.iter().any(|it| it.writes(&called));
+        Ok(Chains {
+            rules: [hooks.arriving, hooks.forwarding, hooks.leaving].concat(),
+            called,
+            writes,
+        })
     }
 
     pub fn names_leaving_ports(&self) -> bool {

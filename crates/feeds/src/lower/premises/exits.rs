@@ -15,8 +15,9 @@ use crate::lower::next_hops::{NextHops, has_data_ports};
 const MANAGEMENT: &str = "its route leaves by a management port, which reaches only its own subnet";
 const UNANSWERED: &str =
     "its route leaves by a link whose gateway may not answer, or by a management port";
-const BACKUP: &str =
-    "it alters a route that hides another with a higher metric, which may take over";
+const BACKUP: &str = "it alters a route that hides another, which may take over";
+const EITHER: &str = "it deletes a default route that hides another, or its route leaves by a \
+    management port or a link whose gateway may not answer";
 
 pub(in crate::lower) fn of_exits(
     device: &Device,
@@ -35,8 +36,7 @@ pub(in crate::lower) fn of_exits(
         let by = |never| (Leads::By { each: Vec::new(), never, unrouted: true }, why);
         let mut claims = BTreeMap::new();
         claims.extend((!never.is_empty()).then(|| (Prefix::all(routes.family), by(never.clone()))));
-        // No shorter route takes a default route's packets, so its deletion doesn't pass anyway.
-        let primaries = routes.fib.primaries.iter().filter(|it| device.is_linux && it.length() > 0);
+        let primaries = routes.fib.primaries.iter().filter(|it| it.length() > 0);
         for &primary in primaries.clone() {
             let last = Prefix::host(routes.family, primary.last());
             let inside = tables.routes.range((routes.vrf, primary)..=(routes.vrf, last));
@@ -55,6 +55,15 @@ pub(in crate::lower) fn of_exits(
         for &dst in primaries {
             let action = tables.routes.get(&(routes.vrf, dst)).cloned();
             claims.extend(action.map(|it| (dst, (Leads::Exactly(Some(it)), BACKUP))));
+        }
+        // No shorter route takes a default route's packets, so it is enough to claim that they have one.
+        let root = Prefix::all(routes.family);
+        if routes.fib.primaries.contains(&root)
+            && tables.routes.contains_key(&(routes.vrf, root))
+            && let (Leads::By { never, unrouted, .. }, why) =
+                claims.entry(root).or_insert_with(|| by(PortSet::default()))
+        {
+            (*unrouted, *why) = (false, if never.is_empty() { BACKUP } else { EITHER });
         }
         for (dst, (leads, why)) in claims {
             routes.add(

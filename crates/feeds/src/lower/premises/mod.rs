@@ -157,6 +157,16 @@ pub(super) fn of_ports(device: &Device, around: &Surroundings, tables: &mut Tabl
     }
 }
 
+/// A router drops the routes of a port that is shut. Only Linux may keep those of one with no carrier.
+pub(super) fn of_flushes(device: &Device, around: &Surroundings, tables: &mut Tables) {
+    let both = BTreeSet::from(Family::ALL);
+    for (port, own) in device.ports().filter(|it| !device.is_openflow && around.has_port(it.0)) {
+        let without_carrier = if device.is_linux { &own.ignores_linkdown } else { &both };
+        let premise = Premise::of_flush(port, !tables.down.contains(port), without_carrier);
+        tables.apply(&Op::SetPremise(premise.into()));
+    }
+}
+
 /// A port that is down gets a premise too if the far end of its link has one in any folder. That
 /// tells it from a port that was shut by hand, whose far end no dump has followed.
 pub(crate) fn watch_far_ends(dumps: &mut [BTreeMap<Name, Device>], links: &BTreeSet<[LinkEnd; 2]>) {

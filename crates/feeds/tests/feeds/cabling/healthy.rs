@@ -89,6 +89,25 @@ fn a_link_that_a_later_folder_brings_is_local_and_its_loss_is_expected() {
 }
 
 #[test]
+fn a_subnet_that_has_moved_from_a_link_to_a_rack_is_local_no_more() {
+    let with = |port: (&str, &str), routes: &str, other: (&str, &str)| {
+        dumps(&[("a", &[A.1[0], A.1[1], port], routes), ("b", &[B.1[0], B.1[1], other], B.2)], &[])
+    };
+    let (spare, rack) = (("!x", ""), ("rack", "10.3.0.1/30"));
+    let changes = imported(&[
+        with(("x", "10.3.0.1/30"), A.2, ("x", "10.3.0.2/30")),
+        with(spare, &format!("{}\n10.3.0.0/30 via 10.9.1.2 dev up", A.2), rack),
+        with(spare, A.2, rack),
+    ])
+    .import
+    .changes;
+    assert_eq!(changes.last().unwrap().expect, []);
+    assert!(changes[0].ops.contains(&Op::DeleteLocal { id: "default 10.3.0.0/30".into() }));
+    let link: hopcheck_model::Prefix = "10.3.0.0/30".parse().unwrap();
+    assert!(changes[0].expect.iter().any(|it| it.matching.dst == Some(link.into())));
+}
+
+#[test]
 fn a_segment_that_a_later_folder_shows_to_be_a_lan_is_one_in_all() {
     let links = |length: u8, later_host: u8, route: &str| {
         let folder = |host: u8, route: &str| {

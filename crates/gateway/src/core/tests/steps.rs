@@ -84,9 +84,8 @@ fn lines_with_one_id_are_one_attempt_only_if_the_client_has_named_that() {
 }
 
 #[test]
-fn in_the_first_format_a_line_is_known_by_its_id_alone() {
+fn a_line_is_numbered_as_gateways_of_every_release_do() {
     let mut script = Script::new();
-    script.core.format = Format::OLDEST;
     let call = script.open(|it| it.sending = Sendings::Given(1));
     script.send(call, "a1");
     let [ToLeader::Submit(lines), ..] = &script.messages()[..] else { panic!() };

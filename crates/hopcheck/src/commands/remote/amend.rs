@@ -38,13 +38,18 @@ impl EditArgs {
     }
 }
 
-/// Take back a recorded change that failed to install, by recording its inverse
+/// Take back a recorded change, by recording its inverse
 ///
 /// The inverse takes the switch's next seq. Rules that later changes have altered stay as they are.
 #[derive(clap::Args)]
 pub struct UndoArgs {
     #[command(flatten)]
     server: Server,
+    #[command(flatten)]
+    log: super::installs::Lineage,
+    /// The change is yours, and the switch is as it was. So the inverse needn't be installed
+    #[arg(long, conflicts_with = "print")]
+    not_installed: bool,
     /// Print the inverse change instead of recording it
     #[arg(long)]
     print: bool,
@@ -63,7 +68,8 @@ impl UndoArgs {
             let change = RawValue::from_string(inverse.change)?;
             return Ok(printer.either(&change, &change)?);
         }
-        let verdict = client.undo(&self.switch, Seq(self.seq)).await?;
+        let verdict =
+            client.undo(&self.switch, Seq(self.seq), self.not_installed, self.log.meant()).await?;
         note_overtaken(verdict.meta.as_ref().and_then(UndoNote::of).map_or(0, |it| it.overtaken));
         Ok(printer.verdict(&verdict)?)
     }

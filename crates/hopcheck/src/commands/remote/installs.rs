@@ -3,6 +3,7 @@
 use super::Server;
 use crate::output::{Escaped, Exit, Printer};
 use hopcheck_api::{Install, InstallResult, InstallState};
+use hopcheck_client::MeantLog;
 use hopcheck_model::Seq;
 
 /// Wait until a gated change is clear to install
@@ -23,7 +24,22 @@ pub struct ConfirmArgs {
 }
 
 #[derive(clap::Args)]
+pub struct Lineage {
+    /// Fail if the log has been restored since `status --lineage` printed this
+    #[arg(long, value_name = "NAME", env = "HOPCHECK_LINEAGE")]
+    lineage: Option<MeantLog>,
+}
+
+impl Lineage {
+    pub fn meant(self) -> MeantLog {
+        self.lineage.unwrap_or_else(MeantLog::existing)
+    }
+}
+
+#[derive(clap::Args)]
 struct GatedChange {
+    #[command(flatten)]
+    log: Lineage,
     #[command(flatten)]
     server: Server,
     /// The switch that the change is for
@@ -34,16 +50,18 @@ struct GatedChange {
 
 impl WaitArgs {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
-        let GatedChange { server, switch, seq } = self.change;
-        let result = server.connect()?.installer().wait(&switch, Seq(seq)).await?;
+        let GatedChange { log, server, switch, seq } = self.change;
+        let result =
+            server.connect()?.installer_for(Some(log.meant())).wait(&switch, Seq(seq)).await?;
         print(&Install { id: result.id, switch, seq }, &result, printer)
     }
 }
 
 impl ConfirmArgs {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
-        let GatedChange { server, switch, seq } = self.change;
-        let result = server.connect()?.installer().confirm(&switch, Seq(seq)).await?;
+        let GatedChange { log, server, switch, seq } = self.change;
+        let result =
+            server.connect()?.installer_for(Some(log.meant())).confirm(&switch, Seq(seq)).await?;
         print(&Install { id: result.id, switch, seq }, &result, printer)
     }
 }

@@ -22,10 +22,17 @@ const LISTED: usize = 5;
 pub struct Args {
     #[command(flatten)]
     server: Server,
+    /// Print only the log's name, which a restore changes, for `wait`, `confirm` and `undo`
+    #[arg(long)]
+    lineage: bool,
 }
 
 impl Args {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
+        if self.lineage {
+            let name = self.server.connect()?.lineage().await?;
+            return Ok(printer.either(&name, &name)?);
+        }
         let text = RawValue::from_string(self.server.connect()?.status().await?)?;
         let status = serde_json::from_str(text.get())?;
         Ok(printer.either(&text, Overview(&status))?)

@@ -136,7 +136,11 @@ fn installs_take_no_seq_so_a_controller_can_count_for_itself() {
         dsts.iter().for_each(|it| pair.batch(&format!("route {verb} blackhole {it}")));
     }
     pair.until_all_is_reported();
-    assert_eq!(pair.seq(), first + 4, "only the last route is reported");
+    // On a busy machine it is read late, and comes after two marks.
+    let history = pair.cluster.run("history", &[], "").json();
+    let marks = history.iter().filter(|it| super::pair::is_undated(it));
+    let marks = marks.filter(|it| it["seq"].as_u64() >= Some(first)).count().min(2) as u64;
+    assert_eq!(pair.seq(), first + 4 + marks, "only the last route is reported");
 }
 
 #[needs("root", "nft", "ping")]

@@ -1,6 +1,6 @@
 //! A route message must give what a reading would, and what the kernel doesn't announce must be seen.
 
-use super::pair::{H2, H2_V6, Pair, SELDOM};
+use super::pair::{H2, H2_V6, Pair, SELDOM, is_a_gap};
 use crate::harness::eventually;
 use hopcheck_needs::needs;
 use std::os::unix::fs::PermissionsExt;
@@ -36,7 +36,7 @@ fn routes_for_one_prefix_are_told_apart_as_the_kernel_does() {
     pair.assert_after(&format!("route prepend {other}"), H2, "delivered");
     let special = "fd01:2::/64 from fd09::/64 via fd02:2::2";
     pair.assert_after(&format!("route add {special}\nroute del {special}"), H2_V6, "delivered");
-    assert!(pair.verdicts().iter().all(|it| it["meta"].is_null()), "none needs a gap");
+    assert!(!pair.verdicts().iter().any(is_a_gap), "none needs a gap");
 }
 
 #[needs("root", "nft", "ping")]

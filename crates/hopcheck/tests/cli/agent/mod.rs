@@ -2,10 +2,12 @@
 
 mod controllers;
 mod cut_off;
+mod dates;
 mod gated_filters;
 mod guards;
 mod imported;
 mod installs;
+mod ipv6;
 mod lab;
 mod main_job;
 mod messages;
@@ -223,7 +225,9 @@ fn what_happens_while_an_agent_reads_the_tables_is_reported_too() {
     );
     let gap = eventually("the agent says what it missed", || {
         history(&lab).into_iter().find(|it| {
-            it["meta"]["unchecked"].is_string() && it["result"] == "unknown"
+            it["meta"]["unchecked"].is_string()
+                && !pair::is_undated(it)
+                && it["result"] == "unknown"
                 || it.to_string().contains("10.1.2.9\"")
         })
     });

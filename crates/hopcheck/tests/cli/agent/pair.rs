@@ -173,3 +173,13 @@ impl Pair {
         });
     }
 }
+
+/// Whether it says that a change was read late, as any may be on a busy machine.
+pub fn is_undated(line: &Value) -> bool {
+    line["meta"]["unchecked"].as_str().is_some_and(|it| it.contains("just when"))
+}
+
+/// Whether the agent says more than that: mostly, that it couldn't tell the router's states.
+pub fn is_a_gap(line: &Value) -> bool {
+    !line["meta"].is_null() && !is_undated(line)
+}

@@ -2,8 +2,9 @@
 
 use super::messages::started;
 use super::pair::{H2, H2_V6, Pair, SELDOM};
-use crate::harness::eventually;
+use crate::harness::{change, eventually};
 use hopcheck_needs::needs;
+use serde_json::json;
 
 impl Pair {
     fn edit(&self, edits: &str) {
@@ -205,6 +206,47 @@ fn a_new_bridge_is_no_fault_while_it_has_only_containers() {
     pair.batch("link del docker0");
     pair.start_agent(&[]);
     assert!(!pair.shown().contains("172.17.0.0/16"));
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn an_agent_keeps_what_an_import_has_found_unused() {
+    let mut pair =
+        Pair::imported("ip link add docker0 up type bridge; ip addr add 172.17.0.1/16 dev docker0");
+    // As `import` writes it where another switch has the VRF, which not every kernel can make.
+    pair.edit(r#"{"op": "add_vrf", "vrf": "red"}, {"op": "add_vrf", "vrf": "blue"}"#);
+    let deny = json!({"op": "set_filter", "id": "no VRF red", "stage": "in", "priority": 0,
+        "match": {"vrf": "red"}, "action": "deny"});
+    pair.cluster.run("submit", &["-"], &change("r1", 1, &[deny])).exits(0);
+    pair.start_agent(SELDOM);
+    pair.until_all_is_reported();
+    let shown = pair.shown();
+    assert!(shown.contains("bridge default 172.17.0.0/16"), "{shown}");
+    assert!(shown.contains("no VRF red, by a link") && !shown.contains("no VRF blue"), "{shown}");
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_shut_under_a_default_route_is_firm_once_it_deletes_the_ports_routes() {
+    let mut pair = Pair::imported("ip route add default via 10.1.1.10");
+    pair.start_agent(SELDOM);
+    let until_judged = |deleted: &[&str], code| {
+        let mut ops = vec![json!({"op": "set_port", "port": "up2", "up": false})];
+        ops.extend(deleted.iter().map(|it| json!({"op": "delete_route", "dst": it})));
+        let shut = json!({"switch": "r1", "ops": ops, "expect": [{"kind": "black_hole"}]});
+        eventually(&format!("the shut exits with {code}"), || {
+            let said = pair.cluster.run("submit", &["--dry-run", "-"], &shut.to_string());
+            (said.code == code && said.stdout.contains("flushed route") == (code == 3))
+                .then_some(())
+        })
+    };
+    until_judged(&[], 3);
+    until_judged(&["10.2.2.2/32"], 3);
+    until_judged(&["10.2.2.2/32", "10.2.2.0/24"], 0);
+    pair.batch("link set up2 down");
+    pair.until_all_is_reported();
+    assert!(pair.sh("r1", "ip route get 10.2.2.2").contains("via 10.1.1.10"));
+    assert_eq!(pair.traced("10.2.2.2"), "delivered");
 }
 
 #[needs("root", "nft", "ping")]

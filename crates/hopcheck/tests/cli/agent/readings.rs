@@ -1,6 +1,6 @@
 //! What changes while the agent reads the router, or while the kernel drops its messages.
 
-use super::pair::{H2, Pair, SELDOM};
+use super::pair::{H2, Pair, SELDOM, is_a_gap, is_undated};
 use crate::harness::eventually;
 use hopcheck_needs::needs;
 use nix::sys::signal::Signal;
@@ -11,7 +11,7 @@ use std::os::unix::fs::PermissionsExt;
 
 impl Pair {
     /// The agent finds all their messages at once, and can read only the state after the last.
-    fn unseen(&self, commands: &str) {
+    pub fn unseen(&self, commands: &str) {
         self.signal("r1", "agent", Signal::SIGSTOP);
         self.batch(commands);
         self.signal("r1", "agent", Signal::SIGCONT);
@@ -52,7 +52,11 @@ fn a_comparison_undoes_no_route_that_changes_while_it_reads() {
         echo route del fd64::$(printf %x $it); echo route add fd65::$it via fd01:1::10; sleep 0.004; done | ip -batch -";
     pair.sh("r1", script);
     pair.until_all_is_reported();
-    assert_eq!(pair.seq() - before, 3 * 1000 + 1, "one report for each command");
+    // Commands that were read late are one report, after two about their time.
+    let changes = pair.cluster.run("history", &["--switch", "r1", "--limit", "10000"], "").json();
+    let own = changes.iter().filter(|it| it["seq"].as_u64() > Some(before) && !is_undated(it));
+    let ops = own.map(|it| it["ops"].as_array().map_or(1, |it| it.len().max(1)));
+    assert_eq!(ops.sum::<usize>(), 3 * 1000 + 1, "one operation for each command");
     assert_eq!(pair.shown().matches("discard").count(), 1000 + 1);
     pair.until_traced("10.9.0.7", "discard");
     pair.until_traced(H2, "delivered");
@@ -83,7 +87,7 @@ fn a_route_that_went_with_its_link_stays_gone_when_another_comes_for_its_prefix(
     pair.start_agent(SELDOM);
     pair.unseen("link set up1 down\nroute add 10.1.2.0/24 via 10.2.2.2 metric 20");
     pair.assert_h2_was_never_cut_off();
-    assert!(pair.verdicts().iter().all(|it| it["meta"].is_null()), "one link leaves no gap");
+    assert!(!pair.verdicts().iter().any(is_a_gap), "one link leaves no gap");
 }
 
 #[needs("root", "nft", "ping")]
@@ -97,7 +101,7 @@ fn known_issue_ports_that_come_up_together_leave_no_gap() {
     let before = pair.seq();
     pair.unseen("link set up1 up\nlink set up2 up");
     pair.until_all_is_reported();
-    let is_a_gap = |it: &Value| it["seq"].as_u64() > Some(before) && !it["meta"].is_null();
+    let is_a_gap = |it: &Value| it["seq"].as_u64() > Some(before) && is_a_gap(it);
     assert!(!pair.verdicts().iter().any(is_a_gap), "a verdict is unknown");
 }
 
@@ -108,7 +112,7 @@ fn a_container_that_joins_a_bridge_leaves_no_gap_and_two_ports_that_change_do() 
         "ip link add br0 type bridge; ip addr add 172.17.0.1/16 dev br0; ip link set br0 up",
     );
     pair.start_agent(SELDOM);
-    let gaps = || pair.verdicts().iter().filter(|it| !it["meta"].is_null()).count();
+    let gaps = || pair.verdicts().iter().filter(|it| is_a_gap(it)).count();
     // The bridge takes its member's address and MTU, and tells of that.
     let join = |n| {
         format!("link add v{n} mtu 140{n} type veth peer name p{n}\nlink set v{n} master br0 up")

@@ -22,6 +22,10 @@ use crate::webhooks::{back_up, restore};
 fn lab_with_one_uplink(settings: &str) -> (Lab, Controller) {
     let (lab, controller) = lab(settings);
     assert_eq!(reroute(&controller, "up1"), Ok(Code::Ok));
+    // An observing proxy reports a write after it has answered.
+    if settings != ENFORCE {
+        lab.agrees();
+    }
     assert_eq!(firm_result(&lab), "safe");
     (lab, controller)
 }
@@ -162,6 +166,61 @@ fn a_new_proxy_knows_that_a_pipeline_is_only_saved() {
     assert!(lab.cluster.run("show", &["tor1"], "").stdout.contains("set_unmodelled"));
     lab.controller(11).send_pipeline(TOR1, PipelineAction::Commit).unwrap();
     lab.agrees_on(TOR1, "its new tables", |it| it.unmodelled.is_empty() && it.routes.is_empty());
+}
+
+/// The proxy that forwards it is gone before the cluster is back.
+fn send_in_an_outage(lab: &mut Lab, controller: &Controller, action: PipelineAction) {
+    let logs = ["log1", "log2", "log3"];
+    lab.pause_gateways();
+    logs.iter().for_each(|it| lab.cluster.kill(it));
+    controller.send_pipeline(TOR1, action).unwrap();
+    lab.proxy = None;
+    ["gateway1", "gateway2"].iter().for_each(|it| lab.cluster.kill(it));
+    logs.iter().chain(&["gateway1", "gateway2"]).for_each(|it| lab.cluster.restart(it));
+    lab.start_proxy("late_write_ms = 0");
+}
+
+#[test]
+fn and_knows_of_a_save_that_the_cluster_never_heard_of() {
+    let (mut lab, controller) = lab_with_one_uplink("");
+    send_in_an_outage(&mut lab, &controller, PipelineAction::VerifyAndSave);
+    lab.agrees_on(TOR1, "been resynced", |it| it.routes.is_empty());
+    assert!(lab.cluster.run("show", &["tor1"], "").stdout.contains("set_unmodelled"));
+}
+
+#[test]
+fn a_pipeline_that_is_committed_in_an_outage_does_not_stay_staged() {
+    let (mut lab, controller) = lab_with_one_uplink("");
+    controller.send_pipeline(TOR1, PipelineAction::VerifyAndSave).unwrap();
+    lab.agrees_on(TOR1, "an unmodelled rule", |it| it.unmodelled.len() == 1);
+    send_in_an_outage(&mut lab, &controller, PipelineAction::Commit);
+    lab.agrees_on(TOR1, "its new tables", |it| it.unmodelled.is_empty() && !it.filters.is_empty());
+}
+
+#[test]
+fn an_old_note_does_not_outlast_a_commit_through_another_proxy() {
+    let (mut lab, controller) = lab_with_one_uplink("");
+    controller.send_pipeline(TOR1, PipelineAction::VerifyAndSave).unwrap();
+    let note = lab.cluster.dir.path().join("proxy.data/tor1.pipeline");
+    eventually("the proxy knows that it is recorded", || {
+        std::fs::read_to_string(&note).ok().filter(|it| !it.contains("false"))
+    });
+    lab.start_proxy("late_write_ms = 0\ndata = 'standby'");
+    lab.controller(11).send_pipeline(TOR1, PipelineAction::Commit).unwrap();
+    lab.agrees_on(TOR1, "its new tables", |it| it.unmodelled.is_empty() && it.routes.is_empty());
+    lab.start_proxy("late_write_ms = 0");
+    lab.controller(12).insert(TOR1, [route(RACK2, "drop")]);
+    lab.agrees_on(TOR1, "a new route", |it| it.routes.len() == 1);
+}
+
+#[test]
+fn enforcing_does_not_keep_a_saved_pipeline_from_being_committed() {
+    let (mut lab, controller) = lab_with_one_uplink("");
+    controller.send_pipeline(TOR1, PipelineAction::VerifyAndSave).unwrap();
+    lab.agrees_on(TOR1, "an unmodelled rule", |it| it.unmodelled.len() == 1);
+    lab.start_proxy(&format!("{ENFORCE}\nlate_write_ms = 0\ndeadline_ms = 60_000"));
+    lab.controller(11).send_pipeline(TOR1, PipelineAction::Commit).unwrap();
+    lab.agrees_on(TOR1, "its new tables", |it| it.unmodelled.is_empty() && !it.filters.is_empty());
 }
 
 #[test]

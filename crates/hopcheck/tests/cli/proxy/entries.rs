@@ -2,7 +2,9 @@
 
 use hopcheck_model::Action;
 use hopcheck_proxy::p4::UpdateKind::{Delete, Insert, Modify};
-use hopcheck_proxy::p4::{Entity, MemberId, ProfileGroup, ProfileMember, TableAction, TableEntry};
+use hopcheck_proxy::p4::{
+    Entity, MemberId, PipelineAction, ProfileGroup, ProfileMember, TableAction, TableEntry,
+};
 use tonic::Code;
 
 use super::lab::{Controller, Lab};
@@ -90,6 +92,31 @@ fn mapping(lab: &Lab, old: &str, new: &str) -> String {
     let sai = include_str!("../../../../proxy/sai.toml");
     std::fs::write(lab.cluster.dir.path().join("mapping.toml"), sai.replace(old, new)).unwrap();
     "mapping = 'mapping.toml'".into()
+}
+
+#[test]
+fn an_unmodelled_tables_default_action_is_unmodelled_too() {
+    for is_constant in [false, true] {
+        let (mut lab, drop) = (Lab::new(Box::new(|_, _| {})), action("drop", &[]));
+        if is_constant {
+            sai::table(&mut lab.p4info, "vendor_table").const_default_action_id =
+                drop.as_ref().unwrap().action_id;
+        }
+        let settings = mapping(&lab, "[tables]", "[tables]\nvendor_table.kind = 'unmodelled'");
+        lab.start_proxy(&settings);
+        let controller = lab.controller(10);
+        controller.set_pipeline(TOR1).unwrap();
+        if !is_constant {
+            let default =
+                TableEntry { is_default_action: true, ..entry("vendor_table", &[], drop) };
+            assert_eq!(controller.codes(TOR1, &[(Modify, default)]), [Code::Ok]);
+        }
+        // This has the switch read again.
+        controller.send_pipeline(TOR1, PipelineAction::ReconcileAndCommit).unwrap();
+        controller.insert(TOR1, sai::port("h").into_iter().chain([route(RACK2, "h")]));
+        lab.agrees_on(TOR1, "one route", |it| it.routes.len() == 1);
+        assert!(lab.cluster.run("show", &["tor1"], "").stdout.contains("vendor_table default"));
+    }
 }
 
 #[test]

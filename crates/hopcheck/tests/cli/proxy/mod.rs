@@ -2,6 +2,7 @@
 
 mod batches;
 mod blind;
+mod dates;
 mod entries;
 mod hangs;
 mod lab;
@@ -11,6 +12,7 @@ mod sai;
 mod telemetry;
 mod trials;
 
+use hopcheck_client::{Client, Target};
 use hopcheck_net::{Authority, Config};
 use hopcheck_proxy::TlsFiles;
 use hopcheck_proxy::p4::Atomicity;
@@ -22,7 +24,7 @@ use tonic::Code;
 
 use self::lab::{Controller, Lab};
 use self::sai::{acl, route};
-use crate::harness::eventually;
+use crate::harness::{Cluster, eventually};
 
 const ENFORCE: &str = "mode = 'enforce'";
 const RACK2: &str = "10.1.2.0/24";
@@ -31,6 +33,16 @@ const SPINE1: u64 = 2;
 
 fn lab(settings: &str) -> (Lab, Controller) {
     Lab::programmed(settings, Box::new(|_, _| {}))
+}
+
+/// As they were sent.
+fn changes_after(cluster: &Cluster, switch: &str, seq: u64) -> Vec<serde_json::Value> {
+    let ask = async {
+        let client = Client::new(&Target::new(&cluster.server).unwrap());
+        client.changes(switch, Some(hopcheck_model::Seq(seq))).await.unwrap().1.unwrap()
+    };
+    let lines = tokio::runtime::Runtime::new().unwrap().block_on(ask);
+    lines.iter().map(|it| serde_json::from_str(it).unwrap()).collect()
 }
 
 #[test]

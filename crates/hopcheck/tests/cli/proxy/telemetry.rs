@@ -35,6 +35,10 @@ fn group(id: usize, next_hop: usize) -> Notification {
 
 impl Fabric {
     fn new() -> Self {
+        Self::starting_with(|_| {})
+    }
+
+    fn starting_with(prepare_tor1: impl FnOnce(&Switches)) -> Self {
         let (cluster, power) =
             (Cluster::fabric(&["--max-wait-ms", "8000"]), Runtime::new().unwrap());
         let mut file = "vrfs.DEFAULT = 'default'\ngnmi_delay_ms = 3000\n".to_owned();
@@ -64,6 +68,7 @@ impl Fabric {
             power.spawn(switch.clone().serve(listener, None).unwrap());
             switch
         });
+        prepare_tor1(&tor1);
         let (path, mut command) = (cluster.dir.path().join("proxy.toml"), hopcheck());
         std::fs::write(&path, file).unwrap();
         command.args(["proxy", "--server", &cluster.server]).arg(path).stdout(Stdio::null());
@@ -184,4 +189,106 @@ fn a_backlog_that_comes_in_bursts_is_not_vouched_for() {
     eventually("it is known again", || {
         (fabric.cluster.run("submit", &["--dry-run", "-"], &change).code == 0).then_some(())
     });
+}
+
+#[test]
+fn two_states_of_a_route_may_have_one_timestamp() {
+    let fabric = Fabric::new();
+    let back = route(RACK2, 0);
+    let all = [back.clone(), after(&back, 0, route(RACK2, 1))];
+    let later = [1, 2].map(|it| after(&back, 50 * it, route(&format!("10.1.1.{it}/32"), 0)));
+    all.into_iter().chain(later).for_each(|it| fabric.spine2.publish(it));
+    assert_eq!(fabric.verdicts(4)[..2], ["spine2 3 unsafe loop", "spine2 4 safe"]);
+}
+
+#[test]
+fn a_new_next_hop_gives_its_timestamp_to_no_route_that_it_does_not_complete() {
+    let fabric = Fabric::new();
+    let next_hop = |index: usize| {
+        let entry = format!("{AFTS}/next-hops/next-hop[index={index}]");
+        Notification::of(&entry, &[("state/index", &index.to_string())])
+    };
+    let first = next_hop(9);
+    let all = [
+        (0, first.clone()),
+        (0, group(9, 9)),
+        (0, route("10.9.0.0/16", 9)),
+        (0, route("10.1.1.0/25", 0)),
+        (100, next_hop(10)),
+        (200, route("10.8.0.0/16", 9)),
+        (300, next_hop(11)),
+        (400, route("10.1.1.128/25", 0)),
+    ];
+    all.into_iter().for_each(|(ms, it)| fabric.spine2.publish(after(&first, ms, it)));
+    let ms = |it: &Value| (it["time_us"].as_i64().unwrap() - first.timestamp_ns / 1000) / 1000;
+    fabric.changes(5);
+    let reports = super::changes_after(&fabric.cluster, "spine2", 2);
+    assert_eq!(Vec::from_iter(reports.iter().map(ms)), [0, 200, 400]);
+}
+
+#[test]
+fn an_older_notification_does_not_overwrite_the_first_reading() {
+    let older = route(RACK2, 0);
+    let fabric = Fabric::starting_with(|tor1| tor1.publish_after_first_reading(older));
+    fabric.tor1.publish(route("10.1.1.0/25", 2));
+    eventually("all is recorded", || {
+        fabric.cluster.run("show", &["tor1"], "").stdout.contains("10.1.1.0/25").then_some(())
+    });
+    let flags = ["--from", "tor1", "--dst", "10.1.2.9"];
+    assert!(fabric.cluster.run("trace", &flags, "").stdout.contains("spine2"));
+}
+
+#[test]
+fn anothers_report_is_taken_back_while_an_earlier_gated_change_still_has_time() {
+    let fabric = Fabric::new();
+    let gated = json!({"switch": "tor1", "ops": [harness::route("10.1.1.0/25", &["h"])]});
+    eventually("the gate passes it", || {
+        let run = fabric.cluster.run("submit", &["--if-safe", "-"], &gated.to_string());
+        (run.code == 0).then_some(())
+    });
+    let has = |switch, dst| fabric.cluster.run("show", &[switch], "").exits(0).stdout.contains(dst);
+    // A sender that keeps reporting gets no more time for that.
+    eventually("the report is taken back", || {
+        let seq = fabric.cluster.run("cut", &[], "").json()[0]["seqs"]["spine2"].as_u64()?;
+        let changes = super::changes_after(&fabric.cluster, "spine2", 2);
+        let ops = [harness::route("10.1.1.128/25", &["t1"])];
+        fabric.cluster.submit(&json!({"switch": "spine2", "seq": seq + 1, "ops": ops}).to_string());
+        changes.into_iter().find(|it| it["resync"] == true)
+    });
+    assert!(has("tor1", "10.1.1.0/25"));
+}
+
+#[test]
+fn changes_just_after_the_first_reading_are_not_merged_into_it() {
+    let fabric = Fabric::starting_with(|tor1| {
+        let first = route(RACK2, 0);
+        tor1.publish_after_first_reading(first.clone());
+        tor1.publish_after_first_reading(after(&first, 400, route(RACK2, 1)));
+    });
+    eventually("both states are reported", || {
+        (super::changes_after(&fabric.cluster, "tor1", 2).len() == 2).then_some(())
+    });
+}
+
+#[test]
+fn a_change_counts_although_the_first_reading_was_stamped_after_it() {
+    let newer = route(RACK2, 0);
+    let fabric = Fabric::starting_with(|tor1| {
+        tor1.publish(newer.clone());
+        tor1.publish_after_first_reading(newer);
+    });
+    let flags = ["--from", "tor1", "--dst", "10.1.2.9"];
+    eventually("it is recorded", || {
+        fabric.cluster.run("trace", &flags, "").stdout.contains("spine1").then_some(())
+    });
+}
+
+#[test]
+fn a_deletion_and_an_update_at_one_instant_are_one_change() {
+    let fabric = Fabric::new();
+    let mut new = route(RACK2, 0);
+    new.timestamp_ns |= 1;
+    fabric.tor1.publish(Notification { updates: Vec::new(), ..new.clone() });
+    fabric.tor1.publish(new);
+    assert_eq!(fabric.verdicts(3), ["tor1 3 safe"]);
 }

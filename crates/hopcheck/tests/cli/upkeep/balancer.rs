@@ -18,7 +18,11 @@ fn is_ready(gateway: &str) -> bool {
     get(gateway, "/readyz?exclude=base").is_some_and(|it| it == "ready\n")
 }
 
-fn balance(listener: &TcpListener, gateways: &mut [String]) -> io::Result<()> {
+fn balance(
+    listener: &TcpListener,
+    gateways: &mut [String],
+    is_ready: fn(&str) -> bool,
+) -> io::Result<()> {
     loop {
         let (near, _) = listener.accept()?;
         gateways.rotate_left(1);
@@ -29,6 +33,17 @@ fn balance(listener: &TcpListener, gateways: &mut [String]) -> io::Result<()> {
             spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
         }
     }
+}
+
+#[test]
+fn a_client_gets_through_a_round_robin_that_still_uses_a_hung_gateway() {
+    let (mut cluster, listener) = (Cluster::fabric(&[]), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut gateways = Vec::from_iter(cluster.server.split(',').map(String::from));
+    cluster.server = listener.local_addr().unwrap().to_string();
+    spawn(move || balance(&listener, &mut gateways, |_| true));
+    cluster.signal("gateway1", nix::sys::signal::Signal::SIGSTOP);
+    let line = crate::harness::change("tor1", 1, &[]);
+    cluster.run("submit", &["--deadline-ms", "60000", "-"], &line).exits(0);
 }
 
 #[needs("curl")]
@@ -47,7 +62,7 @@ fn a_new_cluster_is_loaded_through_a_balancer_and_its_pages_name_the_sender_and_
     eventually("the balancer would use both", || {
         gateways.iter().all(|it| is_ready(it)).then_some(())
     });
-    spawn(move || balance(&listener, &mut gateways));
+    spawn(move || balance(&listener, &mut gateways, is_ready));
     cluster.server = service.clone();
 
     let (url, posts) = webhook();

@@ -128,7 +128,8 @@ fn migrate(cluster: &Cluster, servers: [&str; 2]) -> Vec<Value> {
 #[needs("faketime")]
 #[test]
 fn a_gateways_wrong_clock_causes_no_phantom() {
-    for ahead_s in [-2, 2] {
+    // A slow start puts the steps further apart than the smaller skews could swap.
+    for ahead_s in [-2, 2, -30, 30] {
         let mut cluster = Cluster::fabric(&[]);
         let names = names_of(&cluster, "gateway");
         let _node = skew(&mut cluster, &names[0], ahead_s);

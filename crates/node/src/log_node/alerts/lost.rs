@@ -2,6 +2,7 @@
 //!
 //! Every log node keeps them beside its log, in a file for each generation. When the log goes on in
 //! another generation, it hands the files to the leader, which takes their alerts and debts over.
+//! A drill does neither, so its folders keep just what the real log left there.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -21,7 +22,7 @@ use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::OUTBOX_BLOB;
-use crate::log_node::{LogNode, pages};
+use crate::log_node::{LogNode, pages, restores};
 use crate::process::blocking;
 
 /// Takes a blob's name and its copy, and answers once what that holds is in the log.
@@ -49,7 +50,9 @@ pub async fn follow(node: &LogNode, transport: &Transport) -> Infallible {
 pub async fn keep_copies(node: &LogNode, written: &mut BTreeMap<&'static str, Bytes>) {
     for name in BLOBS {
         // Read first, so that no restored blob replaces the file of the generation before.
-        let blob = node.ledger.blob(name).filter(|it| written.get(name) != Some(it));
+        let head = node.ledger.head();
+        let blob = head.blobs.get(name).filter(|_| !restores::is_drill_in(&head));
+        let blob = blob.filter(|&it| written.get(name) != Some(it)).cloned();
         let Some((blob, (folder, generation))) = blob.zip(whereabouts(node)) else { continue };
         written.insert(name, blob.clone());
         let path = folder.join(format!("{name}-{generation}"));
@@ -76,7 +79,9 @@ async fn keep_copying(node: &LogNode) -> Infallible {
 async fn hand_over_copies(node: &LogNode, transport: &Transport) -> Infallible {
     let mut done = None;
     loop {
-        if let Some((folder, generation)) = whereabouts(node).filter(|it| Some(it.1) != done) {
+        if let Some((folder, generation)) = whereabouts(node).filter(|it| Some(it.1) != done)
+            && !restores::is_drill(node)
+        {
             match timeout(PATIENCE, hand_over(node, transport, folder, generation)).await {
                 Ok(Ok(())) => done = Some(generation),
                 Ok(Err(error)) => tracing::debug!(%error, "lost alerts weren't handed over yet"),
@@ -111,6 +116,7 @@ async fn hand_over(
 
 async fn take(node: &LogNode, name: &str, bytes: Bytes) -> anyhow::Result<()> {
     let leadership = node.leadership.borrow().clone().context("this node doesn't lead")?;
+    anyhow::ensure!(!restores::is_drill(node), "this cluster is a drill");
     let (giver, taken) = oneshot::channel();
     let is_whole = if name == OUTBOX_BLOB {
         let outbox = blocking(move || stored::decode(&bytes)).await?;

@@ -11,6 +11,7 @@ use futures::{FutureExt, StreamExt};
 use hopcheck_cluster::message::{BlindSpot, WebhookStatus};
 use hopcheck_faults::{Listed, Outbox, Situation, is_alertmanager};
 use hopcheck_model::Position;
+use hopcheck_net::Format;
 use tokio::time::{Instant, sleep};
 
 use super::{ByUrl, DRILL, OUTBOX_BLOB, settings, stored_outbox, web};
@@ -118,6 +119,10 @@ impl Sender {
             self.outbox.handle_generation(lineage.generation, kept_through);
         }
         self.outbox.handle_settings(&urls, now_ms);
+        // A leader of 0.7.0 would leave that label out of the alerts' ends.
+        if serving.node.ledger.head().format() >= Format::SECOND {
+            self.outbox.name_cluster(&serving.node.config.cluster);
+        }
 
         let Desk { tracking, pager, delivery, .. } = &*serving.leadership.desk;
         if let Some(paging) = pager.latest().filter(|_| !urls.is_empty()) {
@@ -148,7 +153,11 @@ impl Sender {
         }
         delivery.proved.lock().drain(..).for_each(|url| self.outbox.handle_proved(&url));
         let (lost, givers): (Vec<_>, Vec<_>) = delivery.lost.lock().drain(..).unzip();
-        lost.into_iter().for_each(|lost| self.outbox.handle_lost(lost, now_ms));
+        for copy in lost {
+            if !self.outbox.descends_from(&copy) {
+                self.outbox.handle_lost(copy, now_ms);
+            }
+        }
         if self.outbox.has_losses() {
             let mut outbox = self.outbox.clone();
             let taken = serving.read(move |it| Ok((outbox.take_losses(it)?, outbox)));
@@ -189,8 +198,6 @@ impl Sender {
         let status = WebhookStatus { failure, failing_s, ..Default::default() };
         let statuses = urls.iter().map(|url| (url.clone(), status.clone())).collect();
         serving.leadership.desk.delivery.webhooks.send_replace((urls, statuses));
-        // Their givers have timed out, and will ask again.
-        serving.leadership.desk.delivery.lost.lock().retain(|it| !it.1.is_closed());
     }
 
     fn poll_calls(&mut self, node: &LogNode, source: &str, now_ms: u64) -> Vec<(String, Call)> {

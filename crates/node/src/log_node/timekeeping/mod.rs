@@ -4,8 +4,8 @@ pub mod file;
 
 use std::time::Duration;
 
-use hopcheck_log::{Deposed, Log};
-use hopcheck_net::Transport;
+use hopcheck_log::{Deposed, LeaderState, Log};
+use hopcheck_net::{Node, Transport};
 use hopcheck_order::HandedTime;
 use hopcheck_uplink::{BEAT, Timekeeper, ToldTime};
 use tokio::time::{Instant, sleep};
@@ -29,6 +29,14 @@ pub fn handed_time(keeper: &Timekeeper, node: &LogNode) -> Option<HandedTime> {
         Some(told) => decode(told),
         None => decode(file::read(&node.data_dir, keeper.clock())?)?
             .over_a_restart(node.config.time.clock_error_us),
+    }
+}
+
+/// The other node that leads, and so tells the time.
+pub fn followed(node: &LogNode) -> Option<Node> {
+    match &*node.log.leadership().borrow() {
+        LeaderState::Following(leader) => Some(leader.clone()),
+        _ => None,
     }
 }
 

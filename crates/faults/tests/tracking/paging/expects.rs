@@ -1,0 +1,93 @@
+//! An `expect` silences all that it covered, and nothing else.
+
+use hopcheck_model::{Edit, Kind, SwitchId};
+use serde_json::json;
+
+use super::fabric::{AGGREGATE, Fabric, RACKS, SPINES, expect, up, via};
+use super::overlaps::{filter, unfilter};
+use super::world::{port, route, unroute};
+
+#[test]
+fn each_port_that_a_mistake_denies_pages_beside_an_expected_break() {
+    for [first, second] in [["80", "443"], ["443", "80"]] {
+        Fabric::new().play(|play| {
+            let intent =
+                json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[0]}});
+            play.scene.world.declare(&intent);
+            play.mean("leaf2", [route(RACKS[0], "deny".into())], expect(Kind::Intent, RACKS[0]));
+            let deny = |it: u16| {
+                filter(&it.to_string(), json!({"dst": RACKS[0], "dport": it}), "deny".into())
+            };
+            play.change("leaf3", [80, 443].map(deny));
+            play.change("leaf3", [unfilter(first)]);
+            play.assert_pages(RACKS[0]);
+            play.change("leaf3", [unfilter(second)]);
+            play.assert_silent();
+        });
+    }
+}
+
+#[test]
+fn traffic_that_comes_to_an_expected_null_route_by_way_of_another_fault_pages() {
+    let fabric = Fabric::new().and("leaf2", via(RACKS[0], &["up1"]));
+    let fabric =
+        fabric.and("leaf3", route(RACKS[0], "deny".into())).and("spine2", via(RACKS[0], &[]));
+    for ports in [&["up1", "up2"][..], &["up2"]] {
+        fabric.play(|play| {
+            let null = [route(RACKS[0], "discard".into())];
+            play.mean("spine1", null, expect(Kind::BlackHole, RACKS[0]));
+            play.change("leaf3", [via(RACKS[0], ports)]);
+            play.change("leaf3", [via(RACKS[0], &["up1"])]);
+            play.assert_pages(RACKS[0]);
+            play.change("leaf3", [route(RACKS[0], "deny".into())]);
+            play.assert_silent();
+        });
+    }
+}
+
+#[test]
+fn a_new_switch_that_is_expected_to_have_no_routes_is_silent() {
+    Fabric::new().play(|play| {
+        let (id, name) = (SwitchId(5), "leaf4".into());
+        let edit = Edit::AddSwitch { id, name, transit: false, u_turns: true };
+        assert!(play.edit(edit, Some(expect(Kind::BlackHole, AGGREGATE))).is_expected());
+        play.assert_silent();
+    });
+}
+
+#[test]
+fn so_is_an_expected_dead_end_at_an_entry() {
+    Fabric::new().play(|play| {
+        let dst = "10.1.9.0/24";
+        for spine in SPINES {
+            play.mean(spine, [via(dst, &["d1"])], expect(Kind::BlackHole, dst));
+        }
+        play.mean("leaf2", [up(dst)], expect(Kind::BlackHole, dst));
+        play.assert_silent();
+    });
+}
+
+#[test]
+fn a_route_that_is_not_back_after_an_expected_shut_pages() {
+    Fabric::new().play(|play| {
+        play.mean("leaf1", port("h1", false), expect(Kind::BlackHole, RACKS[0]));
+        SPINES.iter().for_each(|it| _ = play.change(it, [unroute(RACKS[0])]));
+        play.assert_silent();
+        play.scene.leader.fail_over();
+        play.change("leaf1", port("h1", true));
+        play.change("spine1", [via(RACKS[0], &["d1"])]);
+        play.assert_pages(RACKS[0]);
+        play.mend();
+    });
+}
+
+#[test]
+#[should_panic(expected = "10.1.1.0/24: {}")]
+fn known_issue_so_does_one_that_is_not_back_after_an_expected_shut_of_its_link() {
+    Fabric::new().play(|play| {
+        play.mean("spine1", port("d1", false), expect(Kind::BlackHole, RACKS[0]));
+        play.change("spine1", [unroute(RACKS[0])]);
+        play.change("spine1", port("d1", true));
+        play.assert_pages(RACKS[0]);
+    });
+}

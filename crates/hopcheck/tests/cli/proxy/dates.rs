@@ -1,0 +1,82 @@
+//! An observed write counts from when its switch made it, as nearly as the proxy can tell.
+
+use hopcheck_proxy::p4::UpdateKind::Modify;
+use nix::sys::signal::Signal;
+use serde_json::Value;
+use tonic::Code;
+
+use super::lab::Lab;
+use super::sai::route;
+use super::{RACK2, SPINE1, TOR1, lab};
+use crate::harness::eventually;
+
+pub fn watched(lab: &Lab) -> Vec<Value> {
+    let until = lab.cluster.status()["stored"].to_string();
+    lab.cluster.run("watch", &["--from", "0", "--until", &until], "").json()
+}
+
+pub fn finds_a_loop(line: &Value) -> bool {
+    line["violations"].as_array().is_some_and(|all| all.iter().any(|it| it["kind"] == "loop"))
+}
+
+#[test]
+fn a_slow_answer_confirms_no_phantom() {
+    let (lab, controller) = lab("");
+    std::thread::scope(|scope| {
+        let stall = lab.switches.stall_answers(TOR1);
+        scope.spawn(|| controller.codes(TOR1, &[(Modify, route(RACK2, "up2"))]));
+        eventually("it is installed", || stall.has_caught_one().then_some(()));
+        eventually("it is stale", || lab.blind_spots().contains(&"tor1".into()).then_some(()));
+        assert_eq!(controller.codes(SPINE1, &[(Modify, route(RACK2, "t1"))]), [Code::Ok]);
+        eventually("a loop is suspected", || {
+            watched(&lab).into_iter().find(|it| it["suspected"][0]["kind"] == "loop")
+        });
+        // The delay itself is the fault, and has to be a long one.
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    });
+    lab.agrees();
+    let end = eventually("the suspicion ends", || {
+        let is_its_end =
+            |it: &Value| finds_a_loop(it) || it["withdrawn"].to_string().contains("loop");
+        watched(&lab).into_iter().find(is_its_end)
+    });
+    assert!(!watched(&lab).iter().any(finds_a_loop), "{end}");
+}
+
+#[test]
+fn a_report_that_arrives_late_has_the_time_of_its_write() {
+    let (lab, controller) = lab("");
+    lab.pause_gateways();
+    assert_eq!(controller.codes(TOR1, &[(Modify, route(RACK2, "up2"))]), [Code::Ok]);
+    let written_us = hopcheck_api::unix_us();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    ["gateway1", "gateway2"].iter().for_each(|it| lab.cluster.signal(it, Signal::SIGCONT));
+    lab.agrees();
+    let mut all = super::changes_after(&lab.cluster, "tor1", 0).into_iter();
+    let report = all.rfind(|it| it["ops"][0]["action"]["ports"][0] == "up2").unwrap();
+    assert!(report["time_us"].as_i64().is_some_and(|it| it < written_us + 500_000), "{report}");
+}
+
+#[test]
+fn a_safe_change_that_may_have_ended_a_loop_before_a_slow_answer_is_unchecked() {
+    let (lab, controller) = lab("");
+    let reroute = |device, port| controller.codes(device, &[(Modify, route(RACK2, port))]);
+    assert_eq!([reroute(TOR1, "up2"), reroute(SPINE1, "t1")], [[Code::Ok]; 2]);
+    lab.agrees();
+    let before = lab.cluster.run("cut", &[], "").json()[0]["seqs"]["spine1"].as_u64();
+    std::thread::scope(|scope| {
+        let stall = lab.switches.stall_answers(TOR1);
+        scope.spawn(|| reroute(TOR1, "up1"));
+        eventually("it loops", || stall.has_caught_one().then_some(()));
+        assert_eq!(reroute(SPINE1, "t2"), [Code::Ok]);
+        eventually("the repair has a verdict", || {
+            let is_it = |it: &Value| it["switch"] == "spine1" && it["seq"].as_u64() > before;
+            watched(&lab).into_iter().find(is_it)
+        });
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    });
+    eventually("watch says so", || {
+        let is_it = |it: &Value| it["switch"] == "spine1" && it["seq"].as_u64() > before;
+        watched(&lab).into_iter().find(|it| is_it(it) && it["unchecked"] == true)
+    });
+}

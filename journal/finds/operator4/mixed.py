@@ -1,0 +1,1 @@
+../disks2/mixed.py

@@ -1,0 +1,1 @@
+../../time3/common.py
