@@ -73,3 +73,12 @@ pub struct Resume {
     pub skip: u64,
     pub log: String,
 }
+
+impl Notice {
+    /// Calls its change unchecked, and those at these runs of positions too.
+    pub fn unchecked_with(self, other_positions: Vec<[Position; 2]>) -> Self {
+        let others =
+            other_positions.iter().map(|[first, last]| (last.0 - first.0) as usize + 1).sum();
+        Self { unchecked: true, others, other_positions, ..self }
+    }
+}

@@ -2,6 +2,7 @@
 //!
 //! All reports go by one session. Each has the time at which its switch answered, however late it arrives.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -41,6 +42,8 @@ pub struct Cluster {
     reports: Session,
     gate: Session,
     unanswered: Arc<Mutex<Numbered<OnAnswer>>>,
+    /// The reports that may yet get a position.
+    unplaced: watch::Sender<BTreeSet<u64>>,
 }
 
 impl Cluster {
@@ -52,27 +55,35 @@ impl Cluster {
     ) -> (Arc<Self>, impl Future<Output = anyhow::Result<()>>) {
         let (unanswered, mut drivers) =
             (Arc::<Mutex<Numbered<OnAnswer>>>::default(), JoinSet::new());
-        let [reports, gate] = [false, true].map(|if_safe| {
-            let (unanswered, verdicts) = (unanswered.clone(), verdicts.clone());
-            let take = move |event| {
-                let (id, verdict) = match event {
-                    Event::Answered { id, verdict } => (id, Some(verdict)),
-                    Event::Held { id, .. } if !if_safe => (id, None),
-                    _ => return,
+        let unplaced = watch::Sender::<BTreeSet<u64>>::default();
+        let [reports, gate] =
+            [false, true].map(|if_safe| {
+                let (unanswered, verdicts) = (unanswered.clone(), verdicts.clone());
+                let unplaced = unplaced.clone();
+                let take = move |event| {
+                    let (Event::Held { id, .. }
+                    | Event::Acked { id, .. }
+                    | Event::Answered { id, .. }) = &event;
+                    unplaced.send_if_modified(|it| it.remove(id));
+                    let (id, verdict) = match event {
+                        Event::Answered { id, verdict } => (id, Some(verdict)),
+                        Event::Held { id, .. } if !if_safe => (id, None),
+                        _ => return,
+                    };
+                    if let Some(verdict) = verdict.as_ref().filter(|it| it.result != Outcome::Safe)
+                    {
+                        drop(verdicts.try_send(verdict.clone()));
+                    }
+                    let on_answer = unanswered.lock().remove(id);
+                    if let Some(on_answer) = on_answer {
+                        on_answer(verdict);
+                    }
                 };
-                if let Some(verdict) = verdict.as_ref().filter(|it| it.result != Outcome::Safe) {
-                    drop(verdicts.try_send(verdict.clone()));
-                }
-                let on_answer = unanswered.lock().remove(id);
-                if let Some(on_answer) = on_answer {
-                    on_answer(verdict);
-                }
-            };
-            let (session, driver) =
-                client.session(SessionOptions { if_safe, ..Default::default() }, take);
-            drivers.spawn(driver);
-            session
-        });
+                let (session, driver) =
+                    client.session(SessionOptions { if_safe, ..Default::default() }, take);
+                drivers.spawn(driver);
+                session
+            });
         let installer = client.installer();
         let cluster = Self {
             client,
@@ -85,6 +96,7 @@ impl Cluster {
             reports,
             gate,
             unanswered,
+            unplaced,
         };
         (cluster.into(), async move { Ok(drivers.join_next().await.expect("there are two")??) })
     }
@@ -161,7 +173,14 @@ impl Cluster {
         on_answer: impl FnOnce(Option<Verdict>) + Send + 'static,
     ) {
         let id = self.unanswered.lock().push(Box::new(on_answer));
+        self.unplaced.send_if_modified(|it| !is_gated && it.insert(id));
         if is_gated { &self.gate } else { &self.reports }.send(id, line);
+    }
+
+    /// Waits until the gate can see the reports so far. One with a time first waits for its turn.
+    pub async fn reports_placed(&self) {
+        let Some(last) = self.unplaced.borrow().last().copied() else { return };
+        drop(self.unplaced.subscribe().wait_for(|it| it.range(..=last).next().is_none()).await);
     }
 
     /// Tells the cluster, again and again, up to when each record is complete.

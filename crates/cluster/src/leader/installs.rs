@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use hopcheck_gate::{Gate, InstallOutput, TimedReport, Uninstalled};
 use hopcheck_ledger::{Entry, Placed};
 use hopcheck_model::{Footprint, Notice, Position, Seq, SwitchId};
-use hopcheck_order::Stamp;
+use hopcheck_order::review::unchecked_lines;
+use hopcheck_order::{Stamp, Timing};
 
 use super::batches::Proposed;
 use super::gating::{MOST_LISTED, Reply, entry_of};
@@ -13,8 +14,6 @@ use super::{Leader, LinkId, Output, Tag};
 use crate::message::{InstallAnswer, InstallRequest, Status, Ticket, ToGateway};
 
 const ANSWERS_PER_MESSAGE: usize = 16 << 10;
-/// At a time. The last counts the others.
-const MOST_NOTICES: usize = 16;
 
 impl Leader {
     pub(super) fn take_installs(&mut self, link: LinkId, requests: Vec<(Ticket, InstallRequest)>) {
@@ -31,13 +30,13 @@ impl Leader {
         narrowed: Option<Footprint>,
         is_gated: bool,
     ) {
-        // An atomic step has an untimed stamp, whatever times its lines have.
         if let Some(stamp) = placed.stamp.filter(|it| !is_gated && !it.unchecked)
             && let Some(report) = TimedReport::of(placed.position, &placed.step)
         {
             let footprint = || narrowed.clone().unwrap_or_else(|| placed.step.footprint());
+            let at_us = self.installed_by_us(stamp);
             let Gate { installs, pending, .. } = &mut self.gating.gate;
-            installs.handle_timed(TimedReport { at_us: stamp.at_us, ..report }, footprint, pending);
+            installs.handle_timed(TimedReport { at_us, ..report }, footprint, pending);
         }
         let step = (placed.position, placed.step.clone());
         let blobs = self.with_gate(|gate, view| {
@@ -65,16 +64,22 @@ impl Leader {
     }
 
     /// For a change that is being placed. `footprint` is its step's.
-    pub(super) fn note_if_timed(
+    pub(super) fn note_if_reported(
         &mut self,
         (position, stamp): (Position, Option<Stamp>),
         (switch, seq): (SwitchId, Seq),
         footprint: impl FnOnce() -> Footprint,
     ) {
-        if let Some(Stamp { at_us, .. }) = stamp.filter(|it| it.is_timed() && !it.unchecked) {
+        if let Some(stamp) = stamp.filter(|it| it.timing != Timing::Gated && !it.unchecked) {
+            let at_us = self.installed_by_us(stamp);
             let Gate { installs, pending, .. } = &mut self.gating.gate;
             installs.handle_timed(TimedReport { position, switch, seq, at_us }, footprint, pending);
         }
+    }
+
+    /// An untimed stamp is early, and so may be from before a change that is ahead of it in the log.
+    fn installed_by_us(&self, stamp: Stamp) -> u64 {
+        if stamp.is_timed() { stamp.at_us } else { self.sequencer.present_us() }
     }
 
     /// As [`Installs::retractions`](hopcheck_gate::Installs::retractions).
@@ -91,17 +96,14 @@ impl Leader {
     fn publish_unchecked(&mut self) {
         let unchecked = self.gating.gate.installs.take_unchecked(self.verdicts.stored());
         let Some((reports, told)) = unchecked else { return };
-        let mut notices = Vec::from_iter(reports.iter().take(MOST_NOTICES).map(|it| Notice {
-            position: self.sequencer.position(),
-            switch: self.network.switch_name(it.switch).clone(),
-            seq: it.seq,
-            unchecked: true,
-            ..Notice::default()
-        }));
-        if let Some(last) = notices.last_mut() {
-            last.others = reports.len().saturating_sub(MOST_NOTICES);
-            self.log(&Entry::Together(vec![Entry::Notices(notices), entry_of(told)]));
-        }
+        let lines = unchecked_lines(&Vec::from_iter(reports.iter().map(|it| it.position)));
+        let notices = lines.into_iter().map(|(index, others)| {
+            let TimedReport { switch, seq, .. } = reports[index];
+            let (position, switch) =
+                (self.sequencer.position(), self.network.switch_name(switch).clone());
+            Notice { position, switch, seq, ..Notice::default() }.unchecked_with(others)
+        });
+        self.log(&Entry::Together(vec![Entry::Notices(notices.collect()), entry_of(told)]));
     }
 
     pub(super) fn advance_installs(&mut self) {

@@ -106,7 +106,7 @@ impl Leader {
     ) {
         let Outline { switch, seq, digest, .. } = *outline;
         self.gating.gate.pending.handle_outline(outline);
-        self.note_if_timed((position, stamp), (switch, seq), || outline.footprint());
+        self.note_if_reported((position, stamp), (switch, seq), || outline.footprint());
         self.reviewer.handle_outline(position, outline, stamp, &self.sequencer);
         let encoded = &mut self.encoded;
         encoded.clear();

@@ -25,6 +25,8 @@ struct Lab {
     says: Progress,
     stalled_at_us: Option<u64>,
     s2_says: Progress,
+    /// How far behind the other two are.
+    lag_us: u64,
 }
 
 impl Lab {
@@ -35,7 +37,7 @@ impl Lab {
 
     fn saying(says: Progress) -> Self {
         let s2_says = Progress::new(SwitchId(2), 0, Seq(0));
-        let mut lab = Self { world: ring_world(), says, stalled_at_us: None, s2_says };
+        let mut lab = Self { world: ring_world(), says, stalled_at_us: None, s2_says, lag_us: 0 };
         let ticket = lab.claim(1, 1);
         lab.wait_for(ticket);
         lab.ticks(5);
@@ -66,7 +68,8 @@ impl Lab {
     fn ticks(&mut self, count: usize) {
         for _ in 0..count {
             let time_us = self.world.leader.now_us();
-            let others = [0, 3].map(|it| Progress::new(SwitchId(it), time_us, Seq(0)));
+            let others =
+                [0, 3].map(|it| Progress::new(SwitchId(it), time_us - self.lag_us, Seq(0)));
             let time_us = self.stalled_at_us.unwrap_or(time_us);
             let scripted = [self.says, self.s2_says].map(|it| Progress { time_us, ..it });
             let all = [others, scripted].concat();
@@ -407,7 +410,8 @@ fn a_report_that_was_installed_before_a_change_in_its_cut_is_unchecked() {
 
 #[test]
 fn so_it_is_once_however_late_either_is_heard_of() {
-    let cases = ["late", "paused", "failover", "told", "many", "step"];
+    let cases =
+        ["late", "paused", "failover", "told", "many", "step", "untimed", "untimed failover"];
     let notices = cases.map(|case| {
         let mut lab = Lab::new();
         assert!(lab.gates("s1", &out_of("10.0.8.0/25", "host")));
@@ -418,16 +422,18 @@ fn so_it_is_once_however_late_either_is_heard_of() {
         lab.ticks(5);
         let time_us = lab.world.leader.now_us();
         let report = lab.world.change("s2", r#""seq": 1,"#, &[&out_of("10.0.8.0/25", "host")]);
-        let report = Change { time_us: Some(time_us as i64 + 1), ..report };
+        let is_timed = !case.starts_with("untimed");
+        let report = Change { time_us: is_timed.then_some(time_us as i64 + 1), ..report };
+        let case_of = case.trim_start_matches("untimed ");
         lab.s2_says.last_seq = Seq(1);
         match case {
             "late" => {}
             "step" => _ = lab.world.report_step(std::slice::from_ref(&report)),
             _ => lab.world.submit(report.clone()),
         }
-        lab.stalled_at_us = ["paused", "failover"].contains(&case).then_some(time_us);
+        lab.stalled_at_us = ["paused", "failover"].contains(&case_of).then_some(time_us);
         lab.ticks(SECOND);
-        ["failover", "told"].contains(&case).then(|| lab.world.replace_leader_after(0));
+        ["failover", "told"].contains(&case_of).then(|| lab.world.replace_leader_after(0));
         lab.ticks(SECOND);
         lab.stalled_at_us = None;
         lab.confirm(2);
@@ -438,6 +444,44 @@ fn so_it_is_once_however_late_either_is_heard_of() {
         (case, notices.filter(|it| it.notice.switch == "s2" && it.notice.unchecked).count())
     });
     assert_eq!(notices, cases.map(|it| (it, 1)));
+}
+
+#[test]
+fn so_is_one_that_was_waiting_for_its_turn_when_the_gate_passed_that_change() {
+    let mut lab = Lab::new();
+    lab.lag_us = 40_000;
+    lab.ticks(SECOND);
+    let report = lab.report(lab.world.change("s2", r#""seq": 1,"#, &[&out_of(A, "host")]));
+    lab.s2_says.last_seq = Seq(1);
+    lab.ticks(SECOND / 100);
+    assert!(lab.gates("s1", &out_of(A, "host")));
+    lab.says.last_seq = Seq(2);
+    lab.ticks(SECOND);
+    assert_eq!(lab.world.verdict(report).position, Some(lab.world.leader.last_placed()));
+    let notices = lab.world.ledger.notices(Position(1), 0, 9).unwrap().into_iter();
+    assert_eq!(notices.filter(|it| it.notice.switch == "s2" && it.notice.unchecked).count(), 1);
+}
+
+#[test]
+fn a_crowd_of_them_is_counted_with_its_positions() {
+    let mut lab = Lab::new();
+    assert!(lab.gates("s1", &out_of(A, "host")));
+    lab.says.last_seq = Seq(2);
+    lab.stalled_at_us = Some(lab.world.leader.now_us());
+    for seq in 1..=150 {
+        lab.report(lab.world.change("s2", &format!(r#""seq": {seq},"#), &[&forked(A)]));
+    }
+    lab.s2_says.last_seq = Seq(150);
+    lab.ticks(SECOND);
+    lab.stalled_at_us = None;
+    lab.ticks(SECOND);
+    let notices = lab.world.ledger.notices(Position(1), 0, 999).unwrap();
+    let lines = notices.iter().map(|it| &it.notice).filter(|it| it.unchecked);
+    let runs = lines.clone().flat_map(|it| &it.other_positions);
+    let placed: u64 = runs.map(|[first, last]| last.0 - first.0 + 1).sum();
+    let (named, others) = (lines.clone().count(), lines.map(|it| it.others).sum::<usize>());
+    assert_eq!((named + others, others as u64), (150, placed));
+    assert!(others > 0);
 }
 
 #[test]

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use foldhash::HashMap;
-use hopcheck_model::{Footprint, Op, Position, Seq, Step, SwitchId, Written};
+use hopcheck_model::{Footprint, Op, Position, Seq, Step, SwitchId, UndoNote, Written};
 use hopcheck_order::Progress;
 use smallvec::SmallVec;
 
@@ -86,11 +86,13 @@ struct OpenReport {
 }
 
 impl TimedReport {
-    /// For a step of reports. One that only declares something, or casts doubt, alters no path.
+    /// For a step of reports. One that only declares something, or casts doubt, alters no path. With no time,
+    /// it may be of any age, and an inverse or a resync tells of no install.
     pub fn of(position: Position, step: &Step) -> Option<Self> {
         let mut altering = step.changes.iter().filter(|it| it.ops.iter().any(is_installed));
         altering.find_map(|it| {
-            let at_us = it.time_us?.max(0) as u64;
+            let is_install = || !it.resync && it.meta.as_ref().and_then(UndoNote::of).is_none();
+            let at_us = it.time_us.or_else(|| is_install().then_some(0))?.max(0) as u64;
             Some(Self { position, switch: it.switch, seq: it.seq, at_us })
         })
     }
@@ -109,7 +111,8 @@ impl Overtaking {
             match (table.changes.get(id), self.changes.get_mut(id)) {
                 (Some((Footprint::Everything, _)), Some(_)) => _ = self.changes.widen(id),
                 (Some((footprint, it)), None) if agents.may_confirm(it.switch, view) => {
-                    let placed_us = sequencer.reached_us().saturating_sub(sequencer.near_us());
+                    let placed_us =
+                        sequencer.untimed_since_us().saturating_sub(sequencer.near_us());
                     let (switch, seq, until_us) = (it.switch, it.seq, u64::MAX);
                     let change = WatchedChange { switch, seq, placed_us, until_us };
                     self.changes.insert(id, footprint.clone(), change);
@@ -210,7 +213,7 @@ impl Overtaking {
 }
 
 impl<T> Installs<T> {
-    /// Call this for every timed report that gets a position.
+    /// Call this for every report that gets a position.
     pub fn handle_timed(
         &mut self,
         report: TimedReport,

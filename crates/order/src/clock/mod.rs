@@ -97,8 +97,8 @@ struct Voter {
     latest: [Option<i64>; 2],
     /// What its clock is known to have reached.
     best: Option<i64>,
-    /// How far its times were ahead on arrival when they last made a [gain](gains).
-    gained_to: Option<i64>,
+    /// The vote that would be its next [gain](gains).
+    next_gain: Option<i64>,
     measures: bool,
     /// It reported its progress to an earlier leader.
     is_inherited: bool,

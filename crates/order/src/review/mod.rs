@@ -18,9 +18,11 @@ mod question;
 mod recall;
 mod reviewer;
 mod timeline;
+mod unchecked;
 mod weighing;
 
 pub use alarms::Topic;
 pub use question::{Found, Gap, Review, Swap, Task, Trail};
 pub use recall::{Memory, Recall};
 pub use reviewer::{Action, Reviewer};
+pub use unchecked::unchecked_lines;

@@ -226,12 +226,13 @@ impl Turn<'_> {
         }
     }
 
-    /// Afterwards there is a mirror, and the record has its rules.
+    /// Afterwards there is a mirror, and the record has its rules. The gate also knows every switch's earlier writes.
     pub(super) async fn prepare(&mut self) -> Result<(), Stop> {
         let record = &self.switch.record;
         let deadline = self.switch.shared.config.deadline();
         record.end_installs();
         let prepare = async {
+            record.cluster.reports_placed().await;
             loop {
                 record.lapses_over().await;
                 self.switch.settle().await.map_err(|it| it.to_string())?;

@@ -7,7 +7,7 @@ use tonic::Code;
 
 use super::lab::Lab;
 use super::sai::route;
-use super::{RACK2, SPINE1, TOR1, lab};
+use super::{RACK2, SPINE1, SPINE2, TOR1, lab};
 use crate::harness::eventually;
 
 pub fn watched(lab: &Lab) -> Vec<Value> {
@@ -79,4 +79,24 @@ fn a_safe_change_that_may_have_ended_a_loop_before_a_slow_answer_is_unchecked() 
         let is_it = |it: &Value| it["switch"] == "spine1" && it["seq"].as_u64() > before;
         watched(&lab).into_iter().find(|it| is_it(it) && it["unchecked"] == true)
     });
+}
+
+/// A third switch is slow to answer, so the observed write's report waits for its turn.
+#[test]
+fn an_enforced_write_is_judged_with_the_observed_writes_before_it() {
+    let mut lab = Lab::new(Box::new(|_, _| {}));
+    lab.enforced = Some("spine1");
+    let controller = lab.program("");
+    let reroute = |device, port| controller.codes(device, &[(Modify, route(RACK2, port))]);
+    for _ in 0..5 {
+        assert_eq!(reroute(TOR1, "up2"), [Code::Ok]);
+        lab.agrees();
+        std::thread::scope(|scope| {
+            let stall = lab.switches.stall_answers(SPINE2);
+            scope.spawn(|| reroute(SPINE2, "t2"));
+            eventually("it is slow", || stall.has_caught_one().then_some(()));
+            assert_eq!(reroute(TOR1, "up1"), [Code::Ok]);
+            assert_ne!(reroute(SPINE1, "t1"), [Code::Ok]);
+        });
+    }
 }

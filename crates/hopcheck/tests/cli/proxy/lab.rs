@@ -34,6 +34,8 @@ pub struct Lab {
     pub has_gnmi: bool,
     /// Each switch's own, in the proxy's file.
     pub own_settings: &'static str,
+    /// This one alone has a mode of its own.
+    pub enforced: Option<&'static str>,
     pub p4info: p4::P4Info,
     pub unproxied: Option<&'static str>,
     /// The next proxy's.
@@ -73,6 +75,7 @@ impl Lab {
             own_settings: "",
             output: None,
             unproxied: None,
+            enforced: None,
             p4info: sai::p4info(),
             tls: None,
             ports: free_ports(),
@@ -137,6 +140,9 @@ impl Lab {
                 "[[switches]]\nname = '{name}'\ndevice_id = {device}\naddress = '127.0.0.1:{port}'\n"
             );
             file += &format!("{}\n", self.own_settings);
+            if self.enforced == Some(name) {
+                file += "mode = 'enforce'\n";
+            }
             if self.has_gnmi {
                 file += &format!("gnmi = '127.0.0.1:{port}'\n");
             }

@@ -30,6 +30,7 @@ const ENFORCE: &str = "mode = 'enforce'";
 const RACK2: &str = "10.1.2.0/24";
 const TOR1: u64 = 0;
 const SPINE1: u64 = 2;
+const SPINE2: u64 = 3;
 
 fn lab(settings: &str) -> (Lab, Controller) {
     Lab::programmed(settings, Box::new(|_, _| {}))

@@ -9,12 +9,8 @@ use super::Reviewer;
 use crate::Sequencer;
 use crate::review::alarms::topic;
 use crate::review::cases::{Cases, Content, Draft, Unaudited};
-use crate::review::{Found, Task};
+use crate::review::{Found, Task, unchecked_lines};
 
-/// A rewind names this many unchecked changes, and counts the rest, so that findings don't queue.
-const MOST_UNCHECKED: usize = 100;
-/// One line has at most so many runs of those others' positions.
-const MOST_RUNS: usize = 4096;
 const RETRY_EVERY_US: u64 = 500_000;
 
 impl Reviewer {
@@ -26,14 +22,9 @@ impl Reviewer {
         sequencer: &Sequencer<T>,
     ) {
         self.crowded += steps.len() as u64;
-        let mut rest = steps;
-        while let Some((&position, later)) = rest.split_first() {
-            let most_runs = if steps.len() - later.len() < MOST_UNCHECKED { 0 } else { MOST_RUNS };
-            let runs = later.chunk_by(|a, b| a.next() == *b).take(most_runs);
-            rest = &later[runs.clone().map(<[_]>::len).sum()..];
-            let content =
-                Content::Unchecked { others: runs.map(|it| [it[0], it[it.len() - 1]]).collect() };
-            self.drafts.push_back(Draft::at(sequencer.position(), position, origin, content));
+        for (index, others) in unchecked_lines(steps) {
+            let content = Content::Unchecked { others };
+            self.drafts.push_back(Draft::at(sequencer.position(), steps[index], origin, content));
         }
         steps.iter().for_each(|&position| self.audit(position, origin, sequencer));
     }

@@ -30,11 +30,7 @@ impl Reviewer {
             Content::Withdrawn { kinds, expired } => {
                 (notice.withdrawn, notice.expired) = (kinds, expired)
             }
-            Content::Unchecked { others } => {
-                notice.others =
-                    others.iter().map(|[first, last]| (last.0 - first.0) as usize + 1).sum();
-                (notice.unchecked, notice.other_positions) = (true, others);
-            }
+            Content::Unchecked { others } => notice = notice.unchecked_with(others),
             Content::Late { mut violations, expected, audit } => {
                 let mut seqs = self.timeline.cut(through, last, &without);
                 // A step that was moved later has passed those of its switch on other headers.
