@@ -6,8 +6,9 @@
 
 **Cause.** It was held against the start of the older blind spot.
 
-**Fix.** A restore starts every blind spot anew.
+**Fix.** The restore's time is kept apart from each blind spot's start, behind the value `gate.owed`, where earlier releases pass over it.
+A first fix started every blind spot anew. That altered what a backup says of them, and was undone.
 
-**Test.** `so_it_does_if_the_switch_was_blind_before` in `fleet/gate_blind.rs`.
+**Test.** `so_it_does_if_the_switch_was_blind_before` and `so_it_does_after_a_failover` in `fleet/gate_blind.rs`.
 
 **Cost.** None.

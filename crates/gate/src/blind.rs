@@ -40,6 +40,8 @@ pub struct BlindSpots {
     pub agents: Agents,
     pub cures: Cures,
     generation: u64,
+    /// When that generation was noted, in Unix time.
+    restored_us: u64,
     missing: BTreeMap<SwitchId, Missing>,
     /// By name, switches that have reported before any edit added them, as after a restore.
     unadded: BTreeMap<Name, Missing>,
@@ -74,6 +76,7 @@ impl BlindSpots {
             agents: Agents::new(blobs),
             cures: Cures::new(blobs),
             generation,
+            restored_us: if generation > stored { now_us } else { missing::restored_us(blobs) },
             missing,
             unadded,
             aftermath,
@@ -215,6 +218,7 @@ impl BlindSpots {
     fn mend(&mut self, change: &Change, now_us: u64) -> bool {
         let Some(missing) = self.missing.get_mut(&change.switch) else { return false };
         let before = missing.clone();
+        missing.mend_restore(change, self.restored_us);
         let is_resent = missing.mend(change, now_us);
         if *missing != before {
             if change.may_skip() || is_resent && before.debts.iter().any(|it| !it.is_gap) {
@@ -277,7 +281,8 @@ impl BlindSpots {
             let Self { generation, missing, unadded, aftermath, .. } = &*self;
             let through = Some(placed.max(self.inherited));
             // The fields of a `Stored`, which would own them.
-            blobs::write(missing::BLOB, &(generation, missing, unadded, aftermath, through))
+            let stored = (generation, missing, unadded, aftermath, through);
+            blobs::write(missing::BLOB, &(stored, self.restored_us))
         })
     }
 
@@ -319,7 +324,10 @@ impl BlindSpots {
             let mut left = missing(switch).cloned().unwrap_or_default();
             left.is_restored |= is_restored(switch);
             left.note_seqs_taken(changes, asked.wall_us);
-            changes.iter().for_each(|it| _ = left.mend(it, asked.wall_us));
+            for change in changes {
+                left.mend_restore(change, self.restored_us);
+                left.mend(change, asked.wall_us);
+            }
             left.is_nothing()
         });
         if !mended.is_empty() {

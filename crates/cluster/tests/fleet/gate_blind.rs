@@ -177,6 +177,26 @@ fn so_it_does_if_the_switch_was_blind_before() {
 }
 
 #[test]
+fn so_it_does_after_a_failover() {
+    let mut world = ring_world();
+    let timed =
+        |seq, world: &World| Change { time_us: Some(world.leader.now_us() as i64), ..resync(seq) };
+    world.restore();
+    world.ticks(300);
+    let old = timed(1, &world);
+    world.ticks(300);
+    world.restore();
+    let new = timed(2, &world);
+    world.ticks(300);
+    world.replace_leader();
+    for (change, stays_blind) in [(old, true), (new, false)] {
+        world.submit(change);
+        world.run_until("it is answered", World::is_answered);
+        assert_eq!(world.blind().iter().any(|it| it == "s1"), stays_blind);
+    }
+}
+
+#[test]
 fn a_vouch_leaves_a_retirement_alone() {
     let mut world = ring_world();
     for term in [TrustTerm::Retired, TrustTerm::Seconds(1), TrustTerm::Withdrawn] {

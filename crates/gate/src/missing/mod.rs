@@ -13,7 +13,7 @@ pub use self::cures::Cures;
 use crate::blobs::{self, Blobs};
 use crate::owed::{Debts, Owed, Payment};
 
-/// A [`Stored`].
+/// A [`Stored`], and then the Unix time at which its generation was noted, which earlier releases lack.
 pub const BLOB: &str = "gate.owed";
 /// A resync that is dated this long before a restore was noted may be a late copy of one that was lost.
 const OLD_RESYNC_US: u64 = 1_000_000;
@@ -115,13 +115,16 @@ impl Missing {
     /// Takes in a placed change. Says whether it is a refused report that has come again.
     pub fn mend(&mut self, change: &Change, now_us: u64) -> bool {
         self.held.take_if(|it| *it <= change.seq);
-        // An agent sends its later reports again too.
-        let is_old = change
-            .time_us
-            .is_some_and(|it| it < self.since_us.saturating_sub(OLD_RESYNC_US) as i64)
-            && !change.is_an_agents_resync();
-        self.is_restored &= !change.may_skip() || is_old;
         !self.debts.is_empty() && self.debts.pay(&Payment::of(change, now_us))
+    }
+
+    /// The same for what a restore lost. The switch may have been blind since before `restored_us`.
+    pub fn mend_restore(&mut self, change: &Change, restored_us: u64) {
+        let earliest_us = self.since_us.max(restored_us).saturating_sub(OLD_RESYNC_US) as i64;
+        // An agent sends its later reports again too.
+        let is_old =
+            change.time_us.is_some_and(|it| it < earliest_us) && !change.is_an_agents_resync();
+        self.is_restored &= !change.may_skip() || is_old;
     }
 
     /// The cause that takes most to mend, and the `seq` of a report that would help.
@@ -137,6 +140,11 @@ impl Missing {
             (None, None) => (BlindCause::Held, self.held),
         }
     }
+}
+
+/// When the last restore was noted, or 0 if that isn't known.
+pub fn restored_us(blobs: &Blobs) -> u64 {
+    blobs.get(BLOB).map_or(0, |it| blobs::decode_extended::<Stored, u64>(BLOB, it).1)
 }
 
 /// As any release stored it.
