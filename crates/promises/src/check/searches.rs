@@ -136,7 +136,12 @@ fn notices_of<'a>(history: &History<'a>, verdict: &Verdict) -> Vec<&'a Notice> {
     let entry = |switch: &Name, seq| history.changes.get(&(switch.clone(), seq)).map(|it| it.0);
     let own = verdict.switch.as_ref().zip(verdict.seq).and_then(|(switch, seq)| entry(switch, seq));
     let all = history.notices.iter().map(|it| it.1);
-    all.filter(|it| own.is_some() && entry(&it.switch, it.seq) == own).collect()
+    let counts_it = |notice: &Notice| {
+        let has_it =
+            |&[first, last]: &[Position; 2]| (Some(first)..=Some(last)).contains(&verdict.position);
+        notice.other_positions.iter().any(has_it)
+    };
+    all.filter(|it| own.is_some() && (entry(&it.switch, it.seq) == own || counts_it(it))).collect()
 }
 
 fn was_given(history: &History, before: Id, due: &Verdict) -> bool {
