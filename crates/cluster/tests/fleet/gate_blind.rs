@@ -192,7 +192,9 @@ fn so_it_does_after_a_failover() {
     for (change, stays_blind) in [(old, true), (new, false)] {
         world.submit(change);
         world.run_until("it is answered", World::is_answered);
-        assert_eq!(world.blind().iter().any(|it| it == "s1"), stays_blind);
+        let mut spots = world.leader.status().blind_spots.into_iter();
+        let is_blind = spots.any(|it| &*it.switch == "s1" && it.cause == BlindCause::Restored);
+        assert_eq!(is_blind, stays_blind);
     }
 }
 
