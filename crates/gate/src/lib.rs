@@ -69,6 +69,7 @@ mod walks;
 pub use blind::{BlindSpots, Repeat};
 pub use blobs::{Blob, Blobs};
 pub use gate::{Gate, attempt_of_step};
+pub use hopcheck_order::FORGOTTEN;
 pub use installs::{
     InheritedInstalls, InstallOutput, InstallTable, Installs, TimedReport, Uninstalled,
     UninstalledChange,
@@ -78,7 +79,7 @@ pub use lookup::{KeyedLine, LookedUp, Lookup, Retried, Sequel, Undoing};
 pub use memory::Memory;
 pub use names::stray;
 pub use pending::Pending;
-pub use refused::{FORGOTTEN, Ground};
+pub use refused::Ground;
 pub use shelves::{Shelving, decode as decode_shelved};
 pub use spots::{Moment, Spots};
 pub use trial::{Packed, Role, Trial, Tried, Update, entangle, sole_switch};

@@ -3,11 +3,9 @@
 //! A paused gateway may deliver its copy of a line long after the sender was refused through another.
 //! By then the ground may have gone, so such refusals are logged, and hold for every copy.
 
-use hopcheck_order::Refusal;
+use hopcheck_order::{FORGOTTEN, Refusal};
 use serde::{Deserialize, Serialize};
 
-pub const FORGOTTEN: &str =
-    "this seq was used up so long ago that its verdict is no longer retained; send a later one";
 const AGAIN: &str = "send it again, under a new key if it has one";
 
 /// A ground for a refusal that may pass, or whose blind spot may end. This is a stored format.

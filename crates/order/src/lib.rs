@@ -22,7 +22,7 @@ mod status;
 pub use clock::HandedTime;
 pub use coverage::{Coverage, GapPage, Reached};
 pub use progress::{Marks, Progress};
-pub use refusal::{Obstacle, Refusal};
+pub use refusal::{FORGOTTEN, Obstacle, Refusal};
 pub use roster::{Enrolment, Roster, Trust};
 pub use sequencer::{Event, Sequencer};
 pub use settings::Settings;

@@ -1,8 +1,13 @@
 //! Why a change gets no position.
 
+use hopcheck_model::Network;
 use thiserror::Error;
 
 use crate::Wait;
+
+/// Nobody can tell whether the change that had that `seq` was this one.
+pub const FORGOTTEN: &str =
+    "this seq was used up so long ago that its verdict is no longer retained; send a later one";
 
 /// Why a change is refused. Its `seq` isn't used up by that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
@@ -28,4 +33,15 @@ pub enum Obstacle {
     Taken,
     Waits(Wait),
     Refused(Refusal),
+}
+
+impl Obstacle {
+    /// To follow the change's switch and `seq`.
+    pub fn describe(self, network: &Network) -> String {
+        match self {
+            Self::Repeat | Self::Taken => "is used up or comes twice".into(),
+            Self::Waits(wait) => wait.describe(network),
+            Self::Refused(refusal) => format!("is refused ({refusal})"),
+        }
+    }
 }

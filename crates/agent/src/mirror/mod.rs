@@ -99,7 +99,16 @@ impl Mirror {
             if !self.has_tables || self.own_value(&key) != *op {
                 self.pending.insert(key, op.clone(), change.seq, deadline_us);
                 self.shuts.handle_pending(op, change);
+            } else {
+                self.pending.note_reasserted(op, change.seq, now_us);
             }
+        }
+    }
+
+    /// The log ends at this `seq`. After a restore, nobody waits for the changes that it has lost.
+    pub fn handle_last_seq(&mut self, last: Seq) {
+        for key in self.pending.forget_after(last) {
+            self.end(&key);
         }
     }
 
@@ -129,6 +138,7 @@ impl Mirror {
         self.used_ids.follow(&self.router, time_us);
         let shown = self.pending.values().filter(|(key, value)| self.own_value(key) == value.op);
         for key in Vec::from_iter(shown.map(|it| it.0.clone())) {
+            self.pending.note_value_reasserted(&key, time_us);
             self.end(&key);
         }
         let rules = self.pending.values_mut().filter(|it| !it.op.is_of_a_premise());

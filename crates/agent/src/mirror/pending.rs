@@ -2,6 +2,9 @@
 //!
 //! A key has at most one. Each belongs to the change that recorded it, and ends when that runs out: once
 //! its deadline has come, and the cluster has since said that no sender which waited for it has time left.
+//!
+//! A value that the router has already is **reasserted**. No install of it can be seen, so its change isn't
+//! confirmed while a sender that waited for it has time left.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +17,8 @@ use crate::propose::placeholder;
 const AT_ONCE_US: i64 = 2_000;
 /// How soon the cluster is asked again about a change whose sender still has time.
 const ASK_AGAIN_US: i64 = 1_000_000;
+/// The same for one that reasserts a value. The next change of that rule waits for the answer.
+const ASK_SOON_US: i64 = 250_000;
 
 #[derive(Default)]
 pub struct PendingValues {
@@ -21,6 +26,8 @@ pub struct PendingValues {
     changes: BTreeMap<Seq, PendingChange>,
     /// Which of those has each key.
     writers: BTreeMap<Key, Seq>,
+    /// The changes that reassert a value, each with when the cluster is to be asked about it.
+    reasserting: BTreeMap<Seq, i64>,
     /// Those that the router has shown whole while an earlier one was pending.
     pub shown_early: Vec<Seq>,
 }
@@ -69,9 +76,26 @@ impl PendingValues {
         self.changes.is_empty()
     }
 
-    /// The earliest change that has a value.
+    /// The earliest change that has a value, or reasserts one.
     pub fn first_seq(&self) -> Option<Seq> {
-        self.changes.keys().next().copied()
+        self.changes.keys().take(1).chain(self.reasserting.keys().take(1)).min().copied()
+    }
+
+    pub fn note_reasserted(&mut self, op: &Op, seq: Seq, now_us: i64) {
+        self.reasserting.extend((!op.is_of_a_premise()).then_some((seq, now_us)));
+    }
+
+    /// The key must have a value, which the router turns out to have.
+    pub fn note_value_reasserted(&mut self, key: &Key, now_us: i64) {
+        let seq = self.writers[key];
+        self.note_reasserted(&self.changes[&seq].values[key].op.clone(), seq, now_us);
+    }
+
+    /// Forgets the changes after this one, but for their values, whose keys it returns.
+    pub fn forget_after(&mut self, last: Seq) -> Vec<Key> {
+        self.reasserting.retain(|&seq, _| seq <= last);
+        self.shown_early.retain(|&seq| seq <= last);
+        self.changes.range(last.next()..).flat_map(|it| it.1.values.keys()).cloned().collect()
     }
 
     pub fn values(&self) -> impl Iterator<Item = (&Key, &Value)> {
@@ -140,7 +164,7 @@ impl PendingValues {
         let change = self.changes.get_mut(&seq).expect("a writer has a value");
         let value = change.values.remove(key);
         if change.values.is_empty() {
-            let is_shown = change.shown == change.count;
+            let is_shown = change.shown == change.count && !self.reasserting.contains_key(&seq);
             self.shown_early.extend((is_shown && self.first_seq() < Some(seq)).then_some(seq));
             self.changes.remove(&seq);
         }
@@ -150,9 +174,14 @@ impl PendingValues {
     /// Whether the cluster has to be asked about some change by this time.
     pub fn is_in_question(&self, time_us: i64) -> bool {
         self.changes.values().any(|it| !it.has_run_out && it.deadline_us <= time_us)
+            || self.reasserting.values().any(|&ask_us| ask_us <= time_us)
     }
 
     pub fn handle_awaited(&mut self, awaited: &[Seq], now_us: i64) {
+        self.reasserting.retain(|seq, ask_us| {
+            *ask_us = now_us + ASK_SOON_US;
+            awaited.binary_search(seq).is_ok()
+        });
         for (seq, change) in self.changes.iter_mut().filter(|it| it.1.deadline_us <= now_us) {
             change.has_run_out = awaited.binary_search(seq).is_err();
             if !change.has_run_out {

@@ -65,6 +65,7 @@ impl Reporter {
         let Fetch::Started { count } = std::mem::replace(&mut self.fetch, Fetch::Idle) else {
             unreachable!("a reading was started")
         };
+        self.mirror.handle_last_seq(last_seq);
         changes.iter().for_each(|it| self.mirror.handle_recorded(it, now_us));
         let is_gated = |it: &Change| it.time_us.is_none() && !it.ops.contains(&Op::Clear);
         let is_followed = is_whole && last_seq >= self.seq && changes.iter().all(is_gated);

@@ -168,11 +168,7 @@ impl Leader {
             return Some(problem);
         }
         let (index, obstacle) = self.sequencer.can_place(changes).err()?;
-        let why = match obstacle {
-            Obstacle::Repeat | Obstacle::Taken => "is used up or comes twice".into(),
-            Obstacle::Waits(wait) => wait.describe(&self.network),
-            Obstacle::Refused(refusal) => format!("is refused ({refusal})"),
-        };
+        let why = obstacle.describe(&self.network);
         let Change { switch, seq, .. } = changes[index];
         let name = self.network.switch_name(switch);
         Some((Ground::Step, format!("{name} seq {} {why}, so none of its step is recorded", seq.0)))

@@ -13,6 +13,8 @@ pub struct PendingInstall {
     pub seq: Seq,
     /// The hash of its sender's name.
     pub sender: u64,
+    /// A proxy has gated it, and installs it.
+    pub is_a_proxys: bool,
     pub writes: SmallVec<[Write; 1]>,
     /// The change whose inverse it is.
     pub undoes: Option<Seq>,
@@ -71,7 +73,19 @@ impl PendingInstall {
     /// One of which nothing else is known.
     pub fn named(switch: SwitchId, seq: Seq) -> Self {
         let (sender, writes, undoes, since_us, deadline_us, setback, facts) = Default::default();
-        Self { switch, seq, sender, writes, undoes, since_us, deadline_us, setback, facts }
+        let is_a_proxys = false;
+        Self {
+            switch,
+            seq,
+            sender,
+            is_a_proxys,
+            writes,
+            undoes,
+            since_us,
+            deadline_us,
+            setback,
+            facts,
+        }
     }
 
     pub fn of(change: &Change) -> Self {
@@ -85,6 +99,7 @@ impl PendingInstall {
         let undoes = super::steps::note_of(change).map(|it| it.undoes);
         Self {
             sender: hash(&change.sender),
+            is_a_proxys: super::steps::is_a_proxys(change),
             writes,
             undoes,
             ..Self::named(change.switch, change.seq)

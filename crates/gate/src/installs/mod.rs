@@ -16,6 +16,7 @@ mod stored;
 mod table;
 #[cfg(test)]
 mod tests;
+mod undone;
 mod uninstalled;
 
 use std::sync::Arc;
@@ -34,6 +35,7 @@ use self::stored::Checkpoint;
 pub use self::stored::InheritedInstalls;
 use self::table::Clearance;
 pub use self::table::{INSTALL_WITHIN_US, InstallTable};
+use self::undone::UndoneWhileClear;
 use self::uninstalled::LoggedRetractions;
 pub use self::uninstalled::{Uninstalled, UninstalledChange};
 use crate::{Blob, Blobs, Lookup, Memory, Pending, View};
@@ -43,6 +45,8 @@ const AWAITED_CHECKPOINT_US: u64 = 20_000;
 const CHECKPOINT_US: u64 = 200_000;
 /// While a change is overdue, so that a new leader has few steps to read, and all are retained.
 const IDLE_CHECKPOINT_US: u64 = 1_000_000;
+/// A sender's wait may be on its way for this long after its verdict.
+const WAIT_WITHIN_US: u64 = 250_000;
 /// A leader is handed the time far more often. After a longer gap it was paused, or its clock has jumped.
 const LONGEST_TICK_US: u64 = 1_000_000;
 
@@ -99,8 +103,10 @@ pub struct InstallOutput<T> {
 impl<T> Installs<T> {
     pub(crate) fn new(blobs: &Blobs, memory: &Memory, last: Position) -> Self {
         let inherited = InheritedInstalls::read(blobs, memory, last);
+        let mut table = InstallTable::default();
+        table.undone_while_clear = UndoneWhileClear::read(blobs);
         Self {
-            table: InstallTable::default(),
+            table,
             overtaking: Overtaking::default(),
             logged_retractions: LoggedRetractions::read(blobs, last),
             unsure_undos: Vec::new(),
@@ -125,13 +131,14 @@ impl<T> Installs<T> {
         self.backlog.is_some() || self.table.shuts(switch, port, through.next())
     }
 
-    /// The switch's changes whose senders have waited for them and still have time. `None` while a new
-    /// leader is finding out.
+    /// The switch's changes whose senders have waited for them and still have time, or have yet to get
+    /// round to waiting. `None` while a new leader is finding out.
     pub fn awaited(&self, switch: SwitchId) -> Option<Vec<Seq>> {
         let table = &self.table;
         let in_time =
             table.of_switch(switch, 0..=u64::MAX).filter(|&id| table.overdue.get(id).is_none());
-        let awaited = in_time.map(|id| &table.get(id).1).filter(|it| it.facts.is_awaited);
+        let awaited = in_time.map(|id| &table.get(id).1);
+        let awaited = awaited.filter(|it| it.facts.is_awaited || table.age_us(it) < WAIT_WITHIN_US);
         self.backlog.is_none().then(|| awaited.map(|it| it.seq).collect())
     }
 
@@ -204,7 +211,8 @@ impl<T> Installs<T> {
     }
 
     pub(crate) fn handle_rebuilt(&mut self, table: InstallTable, agents: &Pending, view: &View<T>) {
-        self.table = table;
+        let stored = std::mem::replace(&mut self.table, table).undone_while_clear;
+        self.table.undone_while_clear.add_earlier(stored);
         self.overtaking.follow(&mut self.table, agents, view);
         self.backlog.take().into_iter().flatten().for_each(|event| self.handle(event));
         self.overtaking.inherit(&mut self.table, agents, view);

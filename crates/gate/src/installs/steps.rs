@@ -11,9 +11,6 @@ use super::change::{PendingInstall, Setback, Write, writes_of};
 use super::overlaps::ChangeId;
 use super::table::{Clearance, InstallTable};
 
-/// Of the changes that were rolled back while they were clear.
-const MOST_UNDONE: usize = 100_000;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StepKind {
     Gated,
@@ -34,13 +31,13 @@ pub fn untimed_inverses(step: &Step) -> impl Iterator<Item = (&Change, Seq)> {
 }
 
 /// Whether a proxy has sent it, which reports nothing of a switch while an install of its own may land.
-fn is_a_proxys(report: &Change) -> bool {
+pub fn is_a_proxys(change: &Change) -> bool {
     #[derive(Deserialize)]
     struct Note {
         proxy: Option<String>,
         controller: Option<std::net::SocketAddr>,
     }
-    let note = report.meta.as_ref().and_then(|it| serde_json::from_str::<Note>(it.json()).ok());
+    let note = change.meta.as_ref().and_then(|it| serde_json::from_str::<Note>(it.json()).ok());
     note.is_some_and(|it| it.controller.is_some() || it.proxy.is_some_and(|it| it == "resync"))
 }
 
@@ -216,10 +213,7 @@ impl InstallTable {
         }
         if let Some(id) = self.id_of(switch, note.undoes) {
             if may_be_installed && self.get(id).1.facts.was_clear {
-                if self.undone_while_clear.len() >= MOST_UNDONE {
-                    self.undone_while_clear.clear();
-                }
-                self.undone_while_clear.insert((switch, note.undoes));
+                self.undone_while_clear.insert(switch, note.undoes);
             }
             self.set_back(id, &self.get(id).0.clone(), setback);
             return self.end(id, Clearance::Denied(setback));
@@ -276,14 +270,15 @@ impl InstallTable {
         for id in overwritten {
             let (footprint, change) = self.get(id);
             let setback = Setback::Overwritten { switch: change.switch, seq: change.seq };
+            let is_settled = is_a_proxys && change.is_a_proxys;
             self.set_back(id, &footprint.clone(), setback);
             self.deny(id, setback);
-            if !is_a_proxys {
+            if !is_settled {
                 self.compare(id, &values, is_whole);
             }
             if report.may_skip() && !report.is_an_agents_resync() {
                 let is_in_time = self.overdue.get(id).is_none();
-                match self.get(id).1.facts.may_land_unrecorded() && is_in_time && !is_a_proxys {
+                match self.get(id).1.facts.may_land_unrecorded() && is_in_time && !is_settled {
                     true => self.note(id, |it| it.is_awaited = false),
                     false => self.end(id, Clearance::Denied(setback)),
                 }

@@ -123,7 +123,9 @@ impl Checkpoint {
         let rollbacks =
             unstored.rollbacks.iter().map(|it| (format!("{ROLLBACKS}{it}").into(), None));
         let own = blobs::write(CHECKPOINT, &(checkpoint, KEEPS_FACTS));
-        (checkpoint, pages.chain(facts).chain(rollbacks).chain([own]).collect())
+        let mut blobs = Vec::from_iter(pages.chain(facts).chain(rollbacks).chain([own]));
+        blobs.extend(table.undone_while_clear.take_unlogged());
+        (checkpoint, blobs)
     }
 }
 
@@ -133,7 +135,8 @@ pub fn write_rollback(position: Position) -> Blob {
 
 pub fn take_new_facts(table: &mut InstallTable) -> Vec<Blob> {
     let pages = std::mem::take(&mut table.unstored.new_facts);
-    pages.into_iter().map(|page| write_facts(table, page)).collect()
+    let undone = table.undone_while_clear.take_unlogged();
+    pages.into_iter().map(|page| write_facts(table, page)).chain(undone).collect()
 }
 
 fn ids_of_page(number: u64, positions: u64) -> Range<ChangeId> {

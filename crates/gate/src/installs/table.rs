@@ -15,6 +15,7 @@ use super::change::{Facts, PendingInstall, Setback, shutting};
 use super::overlaps::{ChangeId, OverlapMap};
 use super::overtaking::TimedReport;
 use super::stored::Unstored;
+use super::undone::UndoneWhileClear;
 use super::uninstalled::UninstalledChange;
 
 /// How long a change has to be installed, once nobody waits for it.
@@ -51,8 +52,7 @@ pub struct InstallTable {
     pub(super) unread: BTreeSet<(SwitchId, ChangeId)>,
     /// The pending inverses, by the change that each takes back.
     inverses: BTreeMap<(SwitchId, Seq), ChangeId>,
-    /// Changes that were rolled back while their senders had leave to install them.
-    pub(super) undone_while_clear: BTreeSet<(SwitchId, Seq)>,
+    pub(super) undone_while_clear: UndoneWhileClear,
     /// The switches that have installed a change which the record no longer has.
     pub(super) unrecorded: Vec<SwitchId>,
 }
@@ -74,6 +74,10 @@ impl InstallTable {
 
     pub(super) fn get(&self, id: ChangeId) -> &(Footprint, PendingInstall) {
         self.changes.get(id).expect("it is pending")
+    }
+
+    pub(super) fn age_us(&self, change: &PendingInstall) -> u64 {
+        self.now_us - change.since_us
     }
 
     pub(super) fn of_switch(
@@ -156,7 +160,7 @@ impl InstallTable {
     pub(super) fn confirm_ended(&mut self, switch: SwitchId, seq: Seq) {
         let inverse = self.inverses.get(&(switch, seq)).copied();
         let may_be_last = inverse.is_none_or(|id| self.get(id).1.facts.was_clear);
-        if self.undone_while_clear.remove(&(switch, seq)) && may_be_last {
+        if self.undone_while_clear.remove(switch, seq) && may_be_last {
             self.unrecorded.push(switch);
         }
         inverse.into_iter().for_each(|id| self.note(id, |it| it.is_awaited |= it.is_rollback));

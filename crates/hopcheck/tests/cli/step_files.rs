@@ -148,6 +148,24 @@ fn a_dry_run_and_a_check_judge_no_part_of_a_step() {
 }
 
 #[test]
+fn a_check_takes_a_step_whole_whatever_its_seqs() {
+    let check = ["check", "--json", "--network", "network.json", "--base", "base.jsonl", "-"];
+    let checked = |file: String| Run::new(fabric().path(), &check, &file).verdicts();
+    let [first, second] = withdrawal();
+    let numbered = |seq: u64| second.replace(r#""seq": 1"#, &format!(r#""seq": {seq}"#));
+    assert_eq!(checked(first.clone() + &numbered(2)), ["spine1 1 refused", "tor1 2 refused"]);
+    assert_eq!(
+        checked(line(0, "tor1", 1, &[]) + &first + &second)[1..],
+        ["spine1 1 refused", "tor1 1 refused"]
+    );
+    // Its first line releases one that was held, which comes after the whole step.
+    let held = crate::harness::change("spine1", 2, &[]);
+    assert_eq!(checked(held + &first + &second), ["spine1 1 safe", "tor1 1 safe", "spine1 2 safe"]);
+    let twice = checked([&*first, &second, &line(2, "tor2", 1, &[]), &first, &second].concat());
+    assert_eq!(twice[3..], ["spine1 1 safe", "tor1 1 safe"]);
+}
+
+#[test]
 fn an_atomic_step_that_is_too_large_or_cannot_be_unpacked_leaves_its_switches_blind() {
     let cluster = Cluster::fabric(&[]);
     let reports =

@@ -37,6 +37,34 @@ fn a_value_that_the_router_has_already_is_never_pending() {
 }
 
 #[test]
+fn but_it_is_not_confirmed_while_its_sender_may_be_installing_it() {
+    for (restarts, rest) in [(false, &[][..]), (true, &[]), (false, &[added(1)])] {
+        let mut scene = Scene::new();
+        let seq = scene.gate(&[&[added(0)], rest].concat());
+        scene.awaited.push(seq);
+        rest.iter().for_each(|it| scene.write(it.clone()));
+        restarts.then(|| scene.restart());
+        assert!(scene.settle().is_empty() && scene.wait().is_empty());
+        assert!(scene.reporter.installed() < seq && scene.reporter.poll_confirmations().is_empty());
+        scene.awaited.clear();
+        assert!(scene.wait().is_empty() && scene.reporter.installed() == scene.last_seq());
+    }
+}
+
+#[test]
+fn a_value_that_a_restore_has_lost_is_not_pending_any_more() {
+    let mut scene = Scene::new();
+    scene.gate(&[added(1)]);
+    scene.gate(&[added(2)]);
+    scene.settle();
+    scene.log.pop();
+    scene.reporter.handle_log_lost();
+    scene.settle();
+    let routes = scene.record().routes.into_keys().map(|it| it.1);
+    assert_eq!(Vec::from_iter(routes), [prefix(0), prefix(1)]);
+}
+
+#[test]
 fn any_other_write_ends_the_wait_and_is_reported_at_once() {
     let mut scene = Scene::new();
     let seq = scene.gate(&[added(1)]);

@@ -247,6 +247,48 @@ fn a_change_that_lands_after_another_has_undone_it_is_not_forgotten() {
     }
 }
 
+#[test]
+fn nor_is_it_by_a_new_leader() {
+    for pause in [0, SECOND] {
+        let mut world = ring_world();
+        world.pass("s0", A);
+        world.must_be_clear("s0", 1);
+        let sender = Some("another".into());
+        let undo = Undo { switch: "s0".into(), seq: Seq(1), attempt: 1 << 50, sender };
+        let undo = world.leader.undo(undo).unwrap();
+        crate::undo::finish(&mut world, undo).unwrap();
+        world.ticks(pause);
+        world.replace_leader_after(0);
+        world.must_be_clear("s0", 2);
+        world.confirm("s0", 2);
+        world.replace_leader_after(0);
+        assert!(world.blind().is_empty());
+        world.confirm("s0", 1);
+        assert_eq!(world.blind(), ["s0"], "the record lacks it");
+    }
+}
+
+#[test]
+fn a_proxys_resync_ends_its_own_clear_change_and_leaves_anothers_its_time() {
+    for (meta, is_own) in [(r#""meta": {"controller":"127.0.0.1:9"},"#, true), ("", false)] {
+        for fails_over in [false, true] {
+            let mut world = ring_world();
+            let gated = world.gate("s1", meta, &[&out_of(A, "host")]);
+            world.fate(gated).unwrap();
+            world.must_be_clear("s1", 1);
+            fails_over.then(|| world.replace_leader_after(0));
+            let meta = hopcheck_model::Meta::parse(r#"{"proxy":"resync"}"#).ok();
+            world.submit(Change { meta, ..crate::gate_blind::resync(2) });
+            world.verdict(1);
+            world.pass("s2", A);
+            let behind = world.wait("s2", 1);
+            assert_eq!(world.still_waits(behind), !is_own);
+            world.confirm("s1", 1);
+            assert_eq!(world.told(behind) == InstallAnswer::Clear, is_own);
+        }
+    }
+}
+
 /// Over HTTP its sender has no verdict until every line has one.
 #[test]
 fn a_change_stays_pending_while_another_line_of_its_call_is_held() {

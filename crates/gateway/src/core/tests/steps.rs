@@ -91,3 +91,23 @@ fn a_line_is_numbered_as_gateways_of_every_release_do() {
     let [ToLeader::Submit(lines), ..] = &script.messages()[..] else { panic!() };
     assert_eq!(Vec::from_iter(lines.iter().map(|it| it.sending)), [0x9e37_79b9_7f4a_7c15]);
 }
+
+#[test]
+fn a_gated_line_that_retention_has_dropped_is_not_said_to_be_unrecorded() {
+    let forgotten =
+        "this seq was used up so long ago that its verdict is no longer retained; send a later one";
+    let agrees = hopcheck_model::Verdict {
+        reason: Some(hopcheck_model::Reason::NotRetained.to_string()),
+        ..Default::default()
+    };
+    for (answer, recorded) in [
+        (Answer::Refused(forgotten.into()), None),
+        (Answer::Judged(agrees.into()), None),
+        (Answer::Refused("other ops".into()), Some(false)),
+    ] {
+        let (mut script, call, tickets) = whole(Mode::IfSafe, "a1");
+        script.tell(ToGateway::Answers(vec![(tickets[0], answer)]));
+        let verdicts = script.core.poll_response(call).unwrap().encode().verdicts;
+        assert_eq!(verdicts[0].decode_verdict().unwrap().recorded, recorded);
+    }
+}

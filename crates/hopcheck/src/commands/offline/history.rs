@@ -21,31 +21,17 @@ struct Placed {
     position: Position,
 }
 
-/// The line that a change came on.
-#[derive(Clone, Copy)]
-struct InputPlace {
-    line: u64,
-    step: Option<u64>,
-}
-
-/// The changes so far of a step of several lines.
-struct OpenStep {
-    number: u64,
-    position: Position,
-    step: Step,
-}
-
 /// `J` applies each step as it gets its position, and says what it brought.
 pub struct History<J> {
     file: String,
     network: Arc<Network>,
     judge: J,
-    sequencer: Sequencer<InputPlace>,
+    /// Its tags are line numbers.
+    sequencer: Sequencer<u64>,
     /// The last line's.
     mark: StepMark,
     /// The sound lines of the step that is being read, unless another has been refused.
-    gathered: Option<Vec<(Change, InputPlace)>>,
-    open: Option<OpenStep>,
+    gathered: Option<Vec<(Change, u64)>>,
     /// For each switch, in `seq` order.
     placed: HashMap<SwitchId, Vec<Placed>>,
     not_safe: HashMap<Position, Judgement>,
@@ -60,7 +46,6 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
             sequencer: Sequencer::without_clock(seqs, Position(0)),
             mark: StepMark::Alone,
             gathered: None,
-            open: None,
             network,
             judge,
             placed: HashMap::default(),
@@ -115,81 +100,80 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
         if !std::mem::replace(&mut self.mark, mark).joins(mark) {
             self.end_gathering();
         }
-        let origin = InputPlace { line: line.number, step };
         match parsed.map_or_else(|| json::parse_change(&self.network, &line.bytes), Ok) {
-            Ok(change) if step.is_none() => self.put_in_order(change, origin),
+            Ok(change) if step.is_none() => self.put_in_order(change, line.number),
             Ok(change) => match &mut self.gathered {
-                Some(lines) => lines.push((change, origin)),
+                Some(lines) => lines.push((change, line.number)),
                 None => self.answers.push(self.refuse(&change, SPOILT, line.number)),
             },
             Err(_) if json::is_edit_line(&line.bytes) && step.is_none() => {
                 self.handle_edit_line(line)
             }
             Err(refusal) => {
-                for (change, origin) in self.gathered.take().unwrap_or_default() {
-                    self.answers.push(self.refuse(&change, SPOILT, origin.line));
+                for (change, line) in self.gathered.take().unwrap_or_default() {
+                    self.answers.push(self.refuse(&change, SPOILT, line));
                 }
                 self.answers.push(refusal.verdict(self.place(line.number)));
             }
         }
     }
 
+    /// A step takes one position, at once or not at all.
     fn end_gathering(&mut self) {
-        for (change, origin) in self.gathered.replace(Vec::new()).unwrap_or_default() {
-            self.put_in_order(change, origin);
+        let lines = self.gathered.replace(Vec::new()).unwrap_or_default();
+        if lines.len() < 2 {
+            return lines.into_iter().for_each(|(change, line)| self.put_in_order(change, line));
+        }
+        let mut changes = Vec::from_iter(lines.iter().map(|it| it.0.clone()));
+        changes.sort_by_key(|it| (it.switch, it.seq));
+        let (index, obstacle) = match self.sequencer.place(&changes, 0) {
+            Ok((position, _)) => {
+                let judgement = self.judge_changes(position, &Step { changes, ..Step::default() });
+                for (change, _) in &lines {
+                    self.answers.push(self.verdict(change, position, judgement.clone()));
+                }
+                return self.take_ordered();
+            }
+            Err(in_the_way) => in_the_way,
+        };
+        let repeats = Vec::from_iter(lines.iter().map(|(change, line)| self.repeat(change, *line)));
+        if repeats.iter().all(|it| it.position.is_some() && it.position == repeats[0].position) {
+            return self.answers.extend(repeats);
+        }
+        let (switch, seq) = (self.network.switch_name(changes[index].switch), changes[index].seq);
+        let why = obstacle.describe(&self.network);
+        let why = format!("{switch} seq {seq} {why}, so no line of its step is judged");
+        for (change, line) in &lines {
+            self.answers.push(self.refuse(change, &why, *line));
         }
     }
 
-    fn put_in_order(&mut self, change: Change, origin: InputPlace) {
-        self.sequencer.handle_change(change, origin, 0);
+    fn put_in_order(&mut self, change: Change, line: u64) {
+        self.sequencer.handle_change(change, line, 0);
+        self.take_ordered();
+    }
+
+    fn take_ordered(&mut self) {
         while let Some(event) = self.sequencer.poll(0) {
             let verdict = match event {
-                Event::Placed {
-                    position,
-                    change,
-                    tag: InputPlace { step: Some(number), .. },
-                    ..
-                } => {
-                    self.add_to_step(number, position, change);
-                    continue;
-                }
                 Event::Placed { position, change, .. } => {
-                    self.close_step();
-                    self.judge_changes(position, Step::from(change));
-                    continue;
+                    let step = Step::from(change);
+                    let judgement = self.judge_changes(position, &step);
+                    self.verdict(&step.changes[0], position, judgement)
                 }
                 Event::PlacedPacked { .. } => unreachable!("none is packed"),
-                Event::Repeat { change, tag } => {
-                    self.close_step();
-                    self.repeat(&change, tag.line)
-                }
-                Event::Refused { change, refusal, tag } => self.refuse(&change, refusal, tag.line),
+                Event::Repeat { change, tag } => self.repeat(&change, tag),
+                Event::Refused { change, refusal, tag } => self.refuse(&change, refusal, tag),
             };
             self.answers.push(verdict);
-        }
-    }
-
-    fn add_to_step(&mut self, number: u64, position: Position, change: Change) {
-        if self.open.as_ref().is_some_and(|it| it.number != number) {
-            self.close_step();
-        }
-        let open = self.open.get_or_insert(OpenStep { number, position, step: Step::default() });
-        open.position = position;
-        open.step.changes.push(change);
-    }
-
-    fn close_step(&mut self) {
-        if let Some(OpenStep { position, step, .. }) = self.open.take() {
-            self.judge_changes(position, step);
         }
     }
 
     /// At the end of the file, answers the changes that are still held.
     fn handle_end(&mut self) {
         self.end_gathering();
-        self.close_step();
         let mut held: Vec<_> = self.sequencer.held().collect();
-        held.sort_by_key(|(_, origin, _)| origin.line);
+        held.sort_by_key(|&(_, &line, _)| line);
         for (change, _, wait) in held {
             let switch = self.network.switch_name(change.switch).clone();
             self.answers.push(Verdict {
@@ -207,7 +191,6 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
     }
 
     fn handle_edit_line(&mut self, line: &Line) {
-        self.close_step();
         let verdict = match json::parse_edit_line(&self.network, &line.bytes) {
             Ok(edits) => {
                 let (position, _) =
@@ -225,19 +208,16 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
         self.answers.push(verdict);
     }
 
-    /// Each gets the step's verdict.
-    fn judge_changes(&mut self, position: Position, step: Step) {
+    fn judge_changes(&mut self, position: Position, step: &Step) -> Judgement {
         for change in &step.changes {
             let placed = Placed { seq: change.seq, ops_digest: change.ops_digest(), position };
             self.placed.entry(change.switch).or_default().push(placed);
         }
-        let judgement = self.judge_step(&step);
-        for change in &step.changes {
-            self.answers.push(self.verdict(change, position, judgement.clone()));
-        }
+        let judgement = self.judge_step(step);
         if !judgement.is_safe() {
-            self.not_safe.insert(position, judgement);
+            self.not_safe.insert(position, judgement.clone());
         }
+        judgement
     }
 
     fn judge_step(&mut self, step: &Step) -> Judgement {
