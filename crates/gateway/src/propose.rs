@@ -38,10 +38,7 @@ pub(crate) async fn answer(
         let file = stream::iter([Ok(SubmitRequest { changes, ..SubmitRequest::default() })]);
         call::answer(worker, settings, file).boxed()
     };
-    let keep_counting = move |_: &_| {
-        let _file = &peer.upload;
-    };
-    Ok(call::encode(responses).inspect(keep_counting).boxed())
+    Ok(peer.upload.until_read(call::encode(responses)).boxed())
 }
 
 /// If the file is of reports and too large, their switches are blind by the time that this fails.

@@ -95,3 +95,26 @@ async fn a_stalled_upload_keeps_its_room_only_while_nobody_else_needs_it() {
     assert!(to_bytes(request(&pools, MIB).await.0, MIB).await.is_ok());
     assert!(stalled.await.unwrap().unwrap_err().to_string().contains(BUSY));
 }
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_whose_answers_are_not_read() {
+    let (pools, long) = (Pools::new(64 * MIB, 3 * MIB), std::time::Duration::from_secs(60));
+    let answers = || {
+        let upload = pools.upload();
+        upload.count(3 * MIB).unwrap();
+        upload.until_read(futures::stream::iter([1, 2, 3].map(Ok)))
+    };
+    let unread = answers();
+    sleep(long).await;
+    assert_eq!(unread.map(Result::unwrap).collect::<Vec<_>>().await, [1, 2, 3]);
+    let unread = answers();
+    sleep(long).await;
+    assert!(pools.upload().count(MIB).is_err());
+    sleep(long).await;
+    assert!(pools.upload().count(MIB).is_ok());
+    let ends = unread.map(|it| it.map_err(|failure| failure.message() == BUSY));
+    assert_eq!(ends.collect::<Vec<_>>().await, [Ok(1), Err(true)]);
+    drop(answers());
+    sleep(long).await;
+    assert!(pools.upload().count(MIB).is_ok());
+}

@@ -1,15 +1,18 @@
 //! A message or a file must be whole before anything can be done with it. Past the limit one is
 //! refused, since uploads that waited for each other would never end. So is one that has stalled
-//! while others are refused.
+//! while others are refused, or whose answers have.
 
-use std::pin::Pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::Context;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
 use tokio::time::{Sleep, sleep};
+use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use super::pool::{Pool, Share};
@@ -65,6 +68,47 @@ impl Upload {
             has_given = polled.is_ready();
             polled
         })
+    }
+
+    /// For the answers to a file, which counts until they are read. Nothing polls the stream of a client
+    /// that has stopped reading, so a task has to watch for that.
+    pub fn until_read<T: Send + 'static>(
+        self,
+        answers: impl Stream<Item = Result<T, Status>> + Send + 'static,
+    ) -> impl Stream<Item = Result<T, Status>> + Send {
+        let (sender, receiver) = mpsc::channel(1);
+        tokio::spawn(async move {
+            let stalled = tokio::select! {
+                passed = self.pass_on(answers, &sender) => passed.err(),
+                () = sender.closed() => None,
+            };
+            if let Some(failure) = stalled {
+                drop(sender.send(Err(failure)).await);
+            }
+        });
+        ReceiverStream::new(receiver)
+    }
+
+    async fn pass_on<T>(
+        self,
+        answers: impl Stream<Item = T>,
+        sender: &mpsc::Sender<T>,
+    ) -> Result<(), Status> {
+        let mut answers = pin!(answers);
+        loop {
+            let mut watch = StallWatch::default();
+            let stall = poll_fn(|context| match watch.check(&self, context) {
+                Ok(()) => Poll::Pending,
+                Err(failure) => Poll::Ready(failure),
+            });
+            let room = tokio::select! {
+                biased;
+                room = sender.reserve() => room,
+                failure = stall => return Err(failure),
+            };
+            let (Ok(room), Some(answer)) = (room, answers.next().await) else { return Ok(()) };
+            room.send(answer);
+        }
     }
 }
 

@@ -128,7 +128,8 @@ impl<J: FnMut(&Step) -> Judgement> History<J> {
         changes.sort_by_key(|it| (it.switch, it.seq));
         let (index, obstacle) = match self.sequencer.place(&changes, 0) {
             Ok((position, _)) => {
-                let judgement = self.judge_changes(position, &Step { changes, ..Step::default() });
+                let judgement = self
+                    .judge_changes(position, &Step { changes: changes.into(), ..Step::default() });
                 for (change, _) in &lines {
                     self.answers.push(self.verdict(change, position, judgement.clone()));
                 }

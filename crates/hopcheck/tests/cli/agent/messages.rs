@@ -37,6 +37,7 @@ fn routes_for_one_prefix_are_told_apart_as_the_kernel_does() {
     let special = "fd01:2::/64 from fd09::/64 via fd02:2::2";
     pair.assert_after(&format!("route add {special}\nroute del {special}"), H2_V6, "delivered");
     assert!(!pair.verdicts().iter().any(is_a_gap), "none needs a gap");
+    pair.assert_dates_what_it_reads_in_time();
 }
 
 #[needs("root", "nft", "ping")]

@@ -119,6 +119,17 @@ impl Pair {
         });
     }
 
+    /// Any change may be read late on a busy machine. But its doubt must have ended, and an agent that
+    /// keeps up must date its changes.
+    pub fn assert_dates_what_it_reads_in_time(&self) {
+        eventually("a route is reported with no word about its time", || {
+            let before = self.seq();
+            self.until_all_is_reported();
+            (self.seq() == before + 1).then_some(())
+        });
+        assert!(!self.shown().contains("undated"), "{}", self.shown());
+    }
+
     pub fn shown(&self) -> String {
         self.cluster.run("show", &["r1"], "").exits(0).stdout
     }

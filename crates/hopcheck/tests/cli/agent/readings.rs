@@ -54,10 +54,17 @@ fn a_comparison_undoes_no_route_that_changes_while_it_reads() {
     pair.until_all_is_reported();
     // Commands that were read late are one report, after two about their time.
     let changes = pair.cluster.run("history", &["--switch", "r1", "--limit", "10000"], "").json();
-    let own = changes.iter().filter(|it| it["seq"].as_u64() > Some(before) && !is_undated(it));
-    let ops = own.map(|it| it["ops"].as_array().map_or(1, |it| it.len().max(1)));
-    assert_eq!(ops.sum::<usize>(), 3 * 1000 + 1, "one operation for each command");
+    let new = Vec::from_iter(changes.iter().filter(|it| it["seq"].as_u64() > Some(before)));
+    let ops = |it: &Value| it["ops"].as_array().map_or(1, |it| it.len().max(1));
+    let own = new.iter().filter(|it| !is_undated(it));
+    assert_eq!(own.map(|it| ops(it)).sum::<usize>(), 3 * 1000 + 1, "one for each command");
+    // The latest comes first.
+    for (at, merged) in new.iter().enumerate().filter(|it| !is_undated(it.1) && ops(it.1) > 1) {
+        let marks = new[at + 1..].iter().take(2).filter(|it| is_undated(it));
+        assert_eq!(marks.count(), 2, "it has commands that weren't read late: {merged}");
+    }
     assert_eq!(pair.shown().matches("discard").count(), 1000 + 1);
+    pair.assert_dates_what_it_reads_in_time();
     pair.until_traced("10.9.0.7", "discard");
     pair.until_traced(H2, "delivered");
 }
@@ -88,6 +95,7 @@ fn a_route_that_went_with_its_link_stays_gone_when_another_comes_for_its_prefix(
     pair.unseen("link set up1 down\nroute add 10.1.2.0/24 via 10.2.2.2 metric 20");
     pair.assert_h2_was_never_cut_off();
     assert!(!pair.verdicts().iter().any(is_a_gap), "one link leaves no gap");
+    pair.assert_dates_what_it_reads_in_time();
 }
 
 #[needs("root", "nft", "ping")]
@@ -130,6 +138,7 @@ fn a_container_that_joins_a_bridge_leaves_no_gap_and_two_ports_that_change_do() 
     pair.unseen(&format!("{}\nlink set up2 down", join(0)));
     pair.until_all_is_reported();
     assert_eq!(gaps(), 2);
+    pair.assert_dates_what_it_reads_in_time();
 }
 
 #[needs("root", "nft", "ping")]
