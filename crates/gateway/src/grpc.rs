@@ -229,8 +229,9 @@ impl Hopcheck for Service {
         let announced = request.metadata().get(hopcheck_api::LOAD_HEADER);
         let announced = announced.and_then(|id| id.to_str().ok()?.parse().ok());
         let questions = self.0.questions.of(&peer);
+        let presence = request.extensions().get().cloned().expect("the server gives each one");
         let requests = peer.upload.by_message(request.into_inner());
-        Ok(Response::new(questions.load(announced, requests).await))
+        Ok(Response::new(questions.load(announced, presence, requests).await))
     }
 
     async fn watch(&self, request: Request<WatchRequest>) -> Answer<WatchResponse> {

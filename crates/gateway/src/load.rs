@@ -14,26 +14,28 @@ use tokio::sync::mpsc::Sender;
 use tokio::sync::oneshot;
 use tonic::Status;
 
+use crate::presence::Presence;
 use crate::questions::{Broken, Questions};
 
 const LISTED_BAD_LINES: usize = 100;
 const MOST_THREADS: usize = 16;
-/// A load that wasn't announced may have lain unread, with its client's hang-up behind it. This is time to read that far.
-const HANG_UP_WAIT: std::time::Duration = std::time::Duration::from_millis(500);
 
 impl Questions {
     /// With an `announced` id, this returns once the leader has noted which base the load may replace.
     pub async fn load(
         &self,
         announced: Option<u64>,
+        client: Presence,
         requests: impl Stream<Item = Result<LoadRequest, Status>> + Send + Unpin + 'static,
     ) -> BoxStream<'static, Result<LoadResponse, Status>> {
         let (questions, (opening, opened)) = (self.clone(), oneshot::channel());
         let announced = announced.map(|id| (id, opening));
         let responses = self.stream(async move |out| {
-            questions.relay_load(announced, requests, &out).await.map_err(|broken| match broken {
-                Broken::Link(error) => Status::unavailable(format!("lost the leader: {error}")),
-                Broken::Final(status) => status,
+            questions.relay_load(announced, client, requests, &out).await.map_err(|broken| {
+                match broken {
+                    Broken::Link(error) => Status::unavailable(format!("lost the leader: {error}")),
+                    Broken::Final(status) => status,
+                }
             })
         });
         _ = opened.await;
@@ -43,6 +45,7 @@ impl Questions {
     async fn relay_load(
         &self,
         announced: Option<(u64, oneshot::Sender<()>)>,
+        client: Presence,
         mut requests: impl Stream<Item = Result<LoadRequest, Status>> + Send + Unpin,
         out: &Sender<Result<LoadResponse, Status>>,
     ) -> Result<(), Broken> {
@@ -52,12 +55,11 @@ impl Questions {
         let mut replies = self.open(&Request::Load { id }).await;
         // The leader's network comes ahead of its first reply.
         replies.next().await?;
-        drop(opening);
-        if first.as_ref().is_some_and(|it| it.index == 0)
-            && tokio::time::timeout(HANG_UP_WAIT, out.closed()).await.is_ok()
-        {
+        // The call may have been given up before the base that the leader has noted was loaded.
+        if !client.confirm().await || out.is_closed() {
             return Ok(());
         }
+        drop(opening);
         let mut durable = 0;
         let network = replies.network.clone();
         let parse_aside = move |request| {

@@ -33,6 +33,7 @@ use tower::{BoxError, ServiceExt};
 use crate::bound_log::BoundLog;
 use crate::inflow::{MeteredBody, Pools, Upload};
 use crate::oversize::{self, Submissions};
+use crate::presence::Presence;
 use crate::worker::Worker;
 use crate::{Gateway, bare, grpc, http, long_errors, standing};
 
@@ -228,9 +229,11 @@ impl Server {
         log: BoundLog,
     ) -> Result<(), BoxError> {
         let (stream, inflow) = self.gateway.connections.pools.meter(stream);
+        let (stream, presence) = Presence::of(stream);
         let redials = Notify::new();
         let route = |request: Request<Incoming>| {
-            let (parts, body) = request.into_parts();
+            let (mut parts, body) = request.into_parts();
+            parts.extensions.insert(presence.clone());
             if parts.headers.contains_key(REDIALS_HEADER) {
                 redials.notify_one();
             }

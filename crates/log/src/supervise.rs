@@ -14,7 +14,7 @@ use crate::raft::{LogId, Members, NodeId, Raft, Types};
 use crate::rejoin::{Obstacle, Step};
 use crate::replica::Replica;
 use crate::store::Record;
-use crate::timers::{Standing, Timers};
+use crate::timers::{Contact, Standing, Timers};
 use crate::wire::{LeastTerm, Report};
 use crate::{Condition, History, LeaderState, LogError, LogStatus};
 
@@ -184,12 +184,18 @@ impl<'a> Supervisor<'a> {
         replica.office.send_if_modified(|held| std::mem::replace(held, office) != office);
         // Raft's own timer has one use: it ends a handover that the peer never took up.
         self.raft.runtime_config().elect(leads);
+        let heard_at = metrics.last_leader_contact.map(instant);
+        let is_heard = !leads && heard_at.is_some() && !self.timers.is_leader_silent(heard_at);
+        let is_gone = |id| replica.reports.borrow().get(&id).is_some_and(|(at, _)| at.is_none());
+        self.timers.handle_contact(Contact {
+            heard_at: if leads { quorum_heard_at } else { heard_at },
+            is_led: office.is_some() || is_heard,
+            is_leader_gone: metrics.current_leader.is_some_and(is_gone),
+        });
         if office.is_some() {
             return false;
         }
 
-        let heard_at = metrics.last_leader_contact.map(instant);
-        let is_heard = !leads && heard_at.is_some() && !self.timers.is_leader_silent(heard_at);
         let leader = metrics.current_leader.filter(|id| is_heard && *id != replica.id);
         let leader = leader.and_then(|id| metrics.membership_config.get_node(&id));
         replica.shared.announce(

@@ -1,9 +1,9 @@
 //! When a follower campaigns, and when a leader gives up. Time is passed in.
 //!
-//! The election timeout is short, for a quick failover. Two things stretch it, so that it causes no
+//! The election timeout is short, for a quick failover. Three things stretch it, so that it causes no
 //! storm of elections: this node's own timers firing late, which means that the machine is too
-//! busy to tell a dead peer from a slow one, and elections that end with no working leader, as
-//! when a sync takes longer than the timeout.
+//! busy to tell a dead peer from a slow one; elections that end with no working leader, as
+//! when a sync takes longer than the timeout; and leaders that keep being given up though they run.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,6 +18,10 @@ const MOST_DOUBLINGS: u32 = 5;
 /// How many syncs come one after another, from a campaign to the new leader's first commit.
 const SYNCS_OF_AN_ELECTION: u32 = 5;
 const MOST_STRETCH: Duration = Duration::from_secs(2);
+/// A pause or a cut is a false alarm too, and a few of those are no overload.
+const FREE_FALSE_ALARMS: u32 = 2;
+/// A false alarm is forgotten after this long in which a shorter timeout would have done well.
+const CALM: Duration = Duration::from_secs(5);
 
 /// What a leader should do, by how long it has not heard from a quorum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +31,27 @@ pub(crate) enum Standing {
     Muted,
     /// It sends again, in case they haven't.
     Probing,
+}
+
+/// What a node knows of its leader, or as the leader, of its quorum.
+#[derive(Clone, Copy)]
+pub(crate) struct Contact {
+    pub heard_at: Option<Instant>,
+    /// Whether it is in office, or follows a leader that isn't silent.
+    pub is_led: bool,
+    /// Whether the leader's link has closed, as when its process has ended.
+    pub is_leader_gone: bool,
+}
+
+/// Silences that cost a leader its office although it ran. Each new leader begins with much work,
+/// so under overload one such loss brings about the next.
+struct FalseAlarms {
+    count: u32,
+    calm_since: Instant,
+    /// The term of the last leader that worked, and the silence at its last tick.
+    last: Option<(u64, Duration)>,
+    has_lapsed: bool,
+    is_leader_gone: bool,
 }
 
 pub(crate) struct Timers {
@@ -41,6 +66,7 @@ pub(crate) struct Timers {
     term_began_at: Instant,
     /// The terms begun since a leader last got an entry committed.
     fruitless_terms: u32,
+    false_alarms: FalseAlarms,
     campaigned_at: Instant,
     slow_sync: Duration,
 }
@@ -56,6 +82,13 @@ impl Timers {
             term: 0,
             term_began_at: now,
             fruitless_terms: 0,
+            false_alarms: FalseAlarms {
+                count: 0,
+                calm_since: now,
+                last: None,
+                has_lapsed: false,
+                is_leader_gone: false,
+            },
             campaigned_at: now,
             slow_sync: Duration::ZERO,
         }
@@ -86,6 +119,38 @@ impl Timers {
         }
     }
 
+    /// An alarm counts only once a leader works again, so it slows no election that it has begun.
+    pub fn handle_contact(&mut self, Contact { heard_at, is_led, is_leader_gone }: Contact) {
+        let (now, silence, patience) = (self.ticked_at, self.silence(heard_at), self.patience());
+        let (works, alarms) = (is_led && self.fruitless_terms == 0, &mut self.false_alarms);
+        alarms.is_leader_gone = is_leader_gone;
+        if is_leader_gone {
+            alarms.last = None;
+        }
+        if !works || silence > patience / 4 {
+            alarms.calm_since = now;
+        } else if now - alarms.calm_since > CALM {
+            (alarms.count, alarms.calm_since) = (alarms.count.saturating_sub(1), now);
+        }
+        alarms.has_lapsed |= !works;
+        if works
+            && let (has_lapsed, last) =
+                (std::mem::take(&mut alarms.has_lapsed), alarms.last.replace((self.term, silence)))
+            && let Some((term, silence)) = last
+            // A handover follows no silence.
+            && (has_lapsed || term != self.term) && silence > self.timeout / 2
+        {
+            alarms.count = (alarms.count + 1).min(FREE_FALSE_ALARMS + MOST_DOUBLINGS);
+            if alarms.count > FREE_FALSE_ALARMS {
+                let ms = self.patience().as_millis() as u64;
+                tracing::warn!(
+                    ms,
+                    "log nodes keep hearing each other late, so elections wait longer"
+                );
+            }
+        }
+    }
+
     pub fn handle_slow_syncs(&mut self, usual: Duration) {
         self.slow_sync = usual;
     }
@@ -97,7 +162,11 @@ impl Timers {
         let stretch = lates.iter().rev().nth(1).map_or(Duration::ZERO, |late| 3 * *late);
         let doublings = self.fruitless_terms.saturating_sub(1).min(MOST_DOUBLINGS);
         let syncs = if doublings > 0 { SYNCS_OF_AN_ELECTION } else { 0 };
-        self.timeout * (1 << doublings) + syncs * self.slow_sync + stretch.min(MOST_STRETCH)
+        let FalseAlarms { count, is_leader_gone, .. } = self.false_alarms;
+        let doubts = if is_leader_gone { 0 } else { count.saturating_sub(FREE_FALSE_ALARMS) };
+        self.timeout * (1 << doublings.max(doubts))
+            + syncs * self.slow_sync
+            + stretch.min(MOST_STRETCH)
     }
 
     fn silence(&self, heard_at: Option<Instant>) -> Duration {

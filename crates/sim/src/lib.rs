@@ -41,6 +41,8 @@ pub enum Scenario {
     Heirs,
     /// Log nodes that lose their leader while syncs take seconds
     SlowDisks,
+    /// Log nodes whose messages are held up again and again, and whose leader then fails
+    Congestion,
     /// Log nodes of which one is taken away as soon as it is shown as replaced
     Members,
     /// Log nodes whose disks come to hold several logs, by second foundings, drills and restores
@@ -49,6 +51,10 @@ pub enum Scenario {
     Disks,
     /// Restores and recoveries with a crash at each call, and chosen disks that come back out of date
     Restores,
+    /// A restored log that loses its power or most of its disks as soon as it has begun
+    LostDisks,
+    /// All log nodes run on old copies, and then some get their disks back. This loses an entry
+    Rollbacks,
     /// Log nodes, verifiers and gateways, with every answer decided again from scratch
     Cluster,
     /// The same, with floods of changes that wait for each other, and room to hold only a few
@@ -118,10 +124,13 @@ pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, S
         Scenario::Stalls => log::stage::play(log::stalls::STORIES, seed, bug),
         Scenario::Heirs => log::stage::play(log::stalls::HEIRS, seed, bug),
         Scenario::SlowDisks => log::stage::play(log::slow::STORIES, seed, bug),
+        Scenario::Congestion => log::stage::play(log::congestion::STORIES, seed, bug),
         Scenario::Members => log::stage::play(log::members::STORIES, seed, bug),
         Scenario::Histories => histories::run(seed),
         Scenario::Disks => histories::play(histories::disks::STORIES, seed),
         Scenario::Restores => histories::play(histories::restores::STORIES, seed),
+        Scenario::LostDisks => histories::play(histories::restores::LOST_DISKS, seed),
+        Scenario::Rollbacks => histories::play(histories::restores::ROLLBACKS, seed),
         Scenario::Cluster => cluster::run(seed, bug, false),
         Scenario::Overload => cluster::run(seed, bug, true),
     };

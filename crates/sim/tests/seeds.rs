@@ -67,6 +67,12 @@ fn disks_that_are_slow_but_not_stalled_elect_a_leader() {
 }
 
 #[test]
+fn messages_that_keep_coming_late_end_few_terms_and_slow_no_later_failover() {
+    let outcome = pass(Scenario::Congestion, 0..6);
+    assert_reached(&outcome, "kills_in_congestion pauses_after_congestion repeated_kills");
+}
+
+#[test]
 fn a_node_can_be_taken_away_as_soon_as_it_is_shown_as_replaced() {
     assert_reached(&pass(Scenario::Members, 0..12), "hasty_removals");
 }
@@ -92,6 +98,19 @@ fn a_restore_can_be_cut_short_anywhere_and_its_disk_outvotes_no_later_entry() {
     assert_reached(&outcome, "interrupted_restores interrupted_recoveries interrupted_set_asides");
     assert_reached(&outcome, "stale_chosen_disks old_chosen_copies unnoted_commits");
     assert_reached(&outcome, "smaller_restores");
+}
+
+#[test]
+fn a_restored_disk_stands_for_peers_that_have_yet_to_copy_it_but_not_for_lost_ones() {
+    let outcome = pass(Scenario::LostDisks, 0..18);
+    assert_reached(&outcome, "lone_chosen_disks chosen_disks_of_five interrupted_first_copies");
+}
+
+/// Open: see "Lost changes" in the known issues.
+#[test]
+#[should_panic = "1 acknowledged entries are lost"]
+fn an_entry_outlasts_a_run_of_all_nodes_on_older_copies_if_one_disk_with_it_comes_back() {
+    run(Scenario::Rollbacks, 0, None).unwrap();
 }
 
 #[test]

@@ -4,7 +4,8 @@ use std::io::IsTerminal;
 use tracing_subscriber::EnvFilter;
 
 /// The Raft library reports each failed message to a dead peer, which the log sums up itself.
-const DEFAULT_FILTER: &str = "info,openraft=off";
+/// The HTTP/2 library warns of the answers to a gateway's own pings.
+const DEFAULT_FILTER: &str = "info,openraft=off,h2::proto::ping_pong=off";
 
 pub fn start_logging() {
     let filter = EnvFilter::try_from_env("HOPCHECK_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());

@@ -5,6 +5,8 @@ use std::time::Duration;
 use hopcheck_api::{LoadRequest, LoadResponse};
 use hopcheck_client::Stub;
 use nix::sys::signal::Signal;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::*;
 
@@ -138,5 +140,55 @@ fn so_does_an_unannounced_load_whose_client_hung_up_on_a_paused_gateway() {
     cluster.server.truncate(cluster.server.find(',').unwrap());
     // Nothing tells that the gateway has dropped the call.
     std::thread::sleep(Duration::from_secs(2));
+    has_only(&cluster, "10.2.0.0/24");
+}
+
+/// All that a client sends for an unannounced load that gets no answer, short of hanging up.
+async fn bytes_of_an_abandoned_load(first: LoadRequest) -> Vec<u8> {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = format!("http://{}", listener.local_addr().unwrap());
+    let channel = tonic::transport::Endpoint::from_shared(address).unwrap().connect_lazy();
+    let (lines, (sender, blocks)) = (first.lines.clone(), futures::channel::mpsc::unbounded());
+    sender.unbounded_send(first).unwrap();
+    let call = tokio::spawn(async move { Stub::new(channel).load(blocks).await.map(drop) });
+    let (mut socket, mut bytes) = (listener.accept().await.unwrap().0, Vec::new());
+    while !bytes.ends_with(&lines) {
+        assert!(socket.read_buf(&mut bytes).await.unwrap() > 0);
+    }
+    call.abort();
+    bytes
+}
+
+#[tokio::test]
+async fn and_one_that_the_network_delays_however_late_its_hang_up_comes() {
+    const DATA: u8 = 0;
+    const PING: u8 = 6;
+    const CANCEL: &[u8] = b"\0\0\x04\x03\0\0\0\0\x01\0\0\0\x08";
+    let cluster = Cluster::fabric(&[]);
+    let late = bytes_of_an_abandoned_load(block(1, 0, &base_for("10.1.0.0/24"))).await;
+    cluster.run("load", &["-"], &base_for("10.2.0.0/24")).exits(0);
+    let mut socket = TcpStream::connect(cluster.server.split(',').next().unwrap()).await.unwrap();
+    socket.write_all(&late).await.unwrap();
+    // The client has given up only the call, so it answers pings, behind its hang-up.
+    let mut hang_up = Some(CANCEL);
+    loop {
+        let mut header = [0; 9];
+        let patience = if hang_up.is_some() { PATIENCE } else { Duration::from_secs(1) };
+        let Ok(read) = tokio::time::timeout(patience, socket.read_exact(&mut header)).await else {
+            break;
+        };
+        read.unwrap();
+        let mut payload = vec![0; u16::from_be_bytes([header[1], header[2]]).into()];
+        socket.read_exact(&mut payload).await.unwrap();
+        assert_ne!(header[3], DATA, "the block was confirmed");
+        if header[3] == PING {
+            if hang_up.is_some() {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            header[4] = 1;
+            let answer = [hang_up.take().unwrap_or_default(), &header, &payload].concat();
+            socket.write_all(&answer).await.unwrap();
+        }
+    }
     has_only(&cluster, "10.2.0.0/24");
 }

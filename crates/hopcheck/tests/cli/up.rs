@@ -1,6 +1,6 @@
 //! `up`: who may ask its nodes, and those of its folder that aren't its children.
 
-use crate::harness::{Cluster, change, eventually};
+use crate::harness::{Cluster, base, change, eventually};
 use nix::sys::signal::Signal;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -43,4 +43,13 @@ fn without_tls_every_nodes_metrics_answer_only_to_local_names() {
         assert_eq!(status("/metrics", "other.example"), "403", "{name}");
         assert_eq!(status("/healthz", "other.example"), "200", "{name}");
     }
+}
+
+#[test]
+fn up_gets_ready_after_a_failed_load() {
+    let mut cluster = Cluster::fabric(&[]);
+    cluster.run("load", &["-"], &(base() + "{}\n")).exits(2);
+    cluster.stop();
+    cluster.resume();
+    cluster.run("load", &["-"], &base()).exits(0);
 }

@@ -284,7 +284,15 @@ impl Heard {
         let is_whole = |it: &Report| !matches!(it.condition, Condition::Blank | Condition::Damaged);
         let is_unknown = |id| !ours(id).is_some_and(is_whole);
         let is_unheard = !is_alone && members.any_majority(|id| id == self.me || is_silent(id));
-        if is_unheard || members.any_majority(is_unknown) && (has_silent || !is_chosen) {
+        // The quorum that began its log had stored the history, and only a whole disk campaigns.
+        // Without those traces, peers that had copied it may have gone on, and since been lost.
+        let has_trace = |id| ours(id).is_some_and(|it| it.condition != Condition::Damaged);
+        let has_campaigned =
+            |id| all_ours().any(|it| it.vote.is_some_and(|vote| vote.leader_id.node_id == id));
+        let is_copying = members.is_quorum(has_trace)
+            && !members.voter_ids().any(|id| is_unknown(id) && has_campaigned(id));
+        let is_vouched_for = is_chosen && is_copying && !has_silent;
+        if is_unheard || members.any_majority(is_unknown) && !is_vouched_for {
             let marked =
                 members.names(|id| self.reports.get(&id).is_some_and(Report::is_rolled_back));
             let marks_differ =

@@ -230,6 +230,21 @@ fn a_chosen_disk_stands_only_for_a_minority_that_is_given_up_and_only_until_its_
 }
 
 #[test]
+fn once_it_has_begun_it_stands_for_peers_that_are_copying_it_but_not_for_lost_ones() {
+    let begun = told(Report { last: id(RESTORED_TERM + 1, 6), ..chosen() });
+    let with = |me, second| step(me, &[(1, begun.clone()), (2, told(second)), (3, told(empty()))]);
+    let copying = Report { history: Some(RESTORED), vote: begun.vote, ..empty() };
+    let damaged = Report { condition: Condition::Damaged, ..copying.clone() };
+    let emptied_again = Report { vote: Some(Vote::new(RESTORED_TERM + 2, 3)), ..copying.clone() };
+    for me in 1..=3 {
+        assert_eq!(with(me, copying.clone()), join_in(RESTORED, RESTORED_TERM, 5));
+        for lost in [empty(), damaged.clone(), emptied_again.clone()] {
+            assert_eq!(with(me, lost), Step::Wait(Obstacle::Lost(names("n2 n3"))));
+        }
+    }
+}
+
+#[test]
 fn a_node_whose_file_names_another_log_waits_even_with_no_holder_in_reach() {
     for own in [whole(3, 50), empty()] {
         for peer in [whole(3, 50), empty()] {

@@ -15,9 +15,19 @@ pub const STORIES: &[Story] = &[
     ("interrupted_set_asides", 3, HistoriesRun::interrupt_each_setting_aside),
     ("stale_chosen_disks", 3, HistoriesRun::lose_the_chosen_node_at_once),
     ("old_chosen_copies", 3, HistoriesRun::revert_the_chosen_disk),
-    ("unnoted_commits", 3, HistoriesRun::run_copies_from_before_the_last_entry),
+    ("unnoted_commits", 3, |stage| stage.run_copies_from_before_the_last_entry(false)),
     ("smaller_restores", 5, HistoriesRun::restore_on_fewer_nodes),
 ];
+
+pub const LOST_DISKS: &[Story] = &[
+    ("lone_chosen_disks", 3, |stage| stage.lose_most_disks_beside_a_chosen_one(2)),
+    ("chosen_disks_of_five", 5, |stage| stage.lose_most_disks_beside_a_chosen_one(4)),
+    ("interrupted_first_copies", 3, HistoriesRun::cut_the_power_as_a_restored_log_begins),
+];
+
+/// Each loses an entry. See `journal/bugs/old-disk-overwrites-an-unnoted-commit.md`.
+pub const ROLLBACKS: &[Story] =
+    &[("sole_unnoted_commits", 3, |stage| stage.run_copies_from_before_the_last_entry(true))];
 
 impl HistoriesRun {
     /// Each command is cut short one call later than the last, and run again.
@@ -75,6 +85,40 @@ impl HistoriesRun {
         self.start_late("log3")
     }
 
+    /// Likewise, but all theirs are lost. The log must wait for its operator.
+    fn lose_most_disks_beside_a_chosen_one(&mut self, count: usize) -> Result<(), String> {
+        self.restore_on("log1")?;
+        self.logs.listed().iter().for_each(|name| self.world.start(name));
+        self.wait_until(|it| it.logs.have_applied(0))?;
+        self.world.cut_power("log1");
+        self.await_entries()?;
+        self.stop_all();
+        self.logs.listed()[1..=count].iter().for_each(|name| self.world.disk(name).replace(false));
+        self.start_all(self.shuffled())?;
+        self.wait(2000, 3000)?;
+        if self.logs.leader().is_some() {
+            return Err("the log has gone on without the entries of the lost disks".into());
+        }
+        self.stop_all();
+        self.take_acknowledged();
+        self.choose_for_all("log1", None)?;
+        self.start_all(self.shuffled())?;
+        self.settle()
+    }
+
+    /// With no disk lost, it goes on by itself, however far its peers have got.
+    fn cut_the_power_as_a_restored_log_begins(&mut self) -> Result<(), String> {
+        self.restore_on("log1")?;
+        for _ in 0..3 {
+            self.logs.listed().iter().for_each(|name| self.world.start(name));
+            self.wait(0, 300)?;
+            self.logs.listed().iter().for_each(|name| self.world.cut_power(name));
+        }
+        self.start_all(self.shuffled())?;
+        self.settle()?;
+        self.check()
+    }
+
     /// The chosen disk goes back to before its first start, beside a peer that missed the restore.
     fn revert_the_chosen_disk(&mut self) -> Result<(), String> {
         let gone = self.world.dice.pick(&[&[][..], &["log3"], &["log2", "log3"]]);
@@ -93,13 +137,17 @@ impl HistoriesRun {
     }
 
     /// The power goes before the last commit is noted. Copies of all disks from just before it then
-    /// elect a leader, and one of them stays.
-    fn run_copies_from_before_the_last_entry(&mut self) -> Result<(), String> {
-        let (names, proposed) = (self.shuffled(), self.record.lock().proposed);
+    /// elect a leader, and one of them stays. One of the current disks may have missed that entry.
+    fn run_copies_from_before_the_last_entry(&mut self, is_missed: bool) -> Result<(), String> {
+        let (mut names, proposed) = (self.shuffled(), self.record.lock().proposed);
         self.record.lock().most_proposed = Some(proposed);
         self.wait(500, 500)?;
         self.check()?;
         names.iter().for_each(|name| self.world.disk(name).take_copy());
+        if is_missed {
+            names.sort_by_key(|name| self.logs.leader().as_ref() != Some(name));
+            self.world.kill(&names[2]);
+        }
         // Each disk stalls as soon as it has written the entry.
         let disks = Vec::from_iter(names.iter().map(|name| self.world.disk(name).clone()));
         disks.iter().for_each(|disk| disk.state().writes_done = 0);
@@ -110,7 +158,8 @@ impl HistoriesRun {
                 state.is_stalled = state.writes_done > 0;
                 state.is_stalled
             });
-            stalled.count() == disks.len() && !it.record.lock().acknowledged.is_empty()
+            stalled.count() == disks.len() - usize::from(is_missed)
+                && !it.record.lock().acknowledged.is_empty()
         })?;
         self.check()?;
         self.stop_all();

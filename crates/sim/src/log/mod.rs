@@ -4,6 +4,7 @@
 //! entries have a gap, a read misses an acknowledged entry, a node stops by itself, or the log
 //! doesn't come back once the faults end.
 
+pub mod congestion;
 mod history;
 pub mod members;
 pub mod rejoining;

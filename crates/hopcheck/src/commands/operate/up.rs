@@ -6,8 +6,8 @@ use crate::commands::remote::status_of;
 use crate::output::{Printer, progress};
 use anyhow::{Context, bail};
 use hopcheck_client::{Client, Target};
-use hopcheck_cluster::message::Status;
-use hopcheck_net::{Config, Role};
+use hopcheck_cluster::message::{BaseStatus, Status};
+use hopcheck_net::{Config, Node, Role};
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -115,10 +115,16 @@ async fn until_ready(gateways: &[&str], config: &Config) -> anyhow::Result<()> {
 }
 
 fn is_ready(status: &Status, config: &Config) -> bool {
-    let caught_up =
-        |name: &str| status.nodes.iter().any(|it| it.name == name && it.up && it.caught_up);
+    // Until an unfinished load is run again, there is nothing for a verifier to catch up with.
+    let is_idle = |node: &Node| node.role == Role::Verifier && status.base == BaseStatus::Loading;
+    let caught_up = |node: &Node| {
+        status
+            .nodes
+            .iter()
+            .any(|it| it.name == node.name && it.up && (it.caught_up || is_idle(node)))
+    };
     let awaits_base = !status.has_base();
-    config.nodes.iter().all(|node| caught_up(&node.name)) && (status.ready || awaits_base)
+    config.nodes.iter().all(caught_up) && (status.ready || awaits_base)
 }
 
 fn describe(ended: &Ended) -> String {

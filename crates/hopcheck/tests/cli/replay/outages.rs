@@ -4,7 +4,8 @@ use std::fs;
 use std::process::Stdio;
 use std::time::Duration;
 
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -67,6 +68,31 @@ fn a_gated_replay_waits_for_a_chain_while_the_verifiers_stall() {
     signal_verifiers(&cluster, Signal::SIGCONT);
     assert_eq!(early, None, "it was given up");
     assert_eq!(answers.iter().filter(|it| it["recorded"] == true).count(), 3);
+}
+
+#[test]
+fn a_process_keeps_its_held_lines_while_another_of_the_replay_is_paused() {
+    let cluster = Cluster::fabric(&[]);
+    // The switches are dealt in turn. Nothing ever releases the second line.
+    let trace = [after("tor1", "spine1", 1, 0), after("tor2", "spine2", 1, 0)].concat()
+        + &format!("{}\n", json!({"switch": "spine1", "seq": 1, "at_us": 1_000_000, "ops": []}));
+    fs::write(cluster.dir.path().join("trace"), trace).unwrap();
+    let start = format!("--start-at-us={}", hopcheck_api::unix_us());
+    let (mut replay, verdicts) =
+        super::follow(&cluster, &["replay", "--processes=3", &start, "trace"]);
+    let read = |path: String| fs::read_to_string(path).unwrap_or_default();
+    let third = eventually("the third process runs, or all have ended", || {
+        let children = read(format!("/proc/{0}/task/{0}/children", replay.id()));
+        let is_third = |pid: &&str| read(format!("/proc/{pid}/cmdline")).contains("--share=2/3");
+        let third = children.split_whitespace().find(is_third);
+        let third = third.map(|pid| Pid::from_raw(pid.parse().unwrap()));
+        (third.is_some() || replay.try_wait().unwrap().is_some()).then_some(third)
+    });
+    third.map(|pid| kill(pid, Signal::SIGSTOP));
+    std::thread::sleep(Duration::from_secs(6));
+    third.map(|pid| kill(pid, Signal::SIGCONT));
+    let held = verdicts.filter(|it| it["reason"] == "held");
+    assert_eq!(Vec::from_iter(held.map(|it| it["switch"].clone())), ["tor2"]);
 }
 
 #[test]

@@ -99,7 +99,12 @@ impl Args {
             });
             let answers = answers;
             while let Ok(first) = answers.recv() {
-                for (line, verdict) in [first].into_iter().chain(answers.try_iter()) {
+                for news in [first].into_iter().chain(answers.try_iter()) {
+                    let Some((line, verdict)) = news else {
+                        printer.flush()?;
+                        processes::say_all_is_sent()?;
+                        continue;
+                    };
                     waits.add(&verdict);
                     printer.verdict(&locate(verdict, &file, line))?;
                     bar.iter().for_each(|bar| bar.inc(1));
@@ -122,11 +127,12 @@ impl Args {
         Ok(trace)
     }
 
+    /// Tells each line's verdict, and `None` once a child has only held lines left.
     async fn replay(
         &self,
         trace: Trace,
-        parent: Option<processes::Parent>,
-        tell: mpsc::Sender<(u64, Verdict)>,
+        mut parent: Option<processes::Parent>,
+        tell: mpsc::Sender<Option<(u64, Verdict)>>,
     ) -> anyhow::Result<()> {
         let options = ReplayOptions {
             deadline: self.deadline_ms.map(Duration::from_millis),
@@ -135,7 +141,7 @@ impl Args {
             if_safe: self.if_safe,
             ..ReplayOptions::default()
         };
-        let replay = Replay::connect(&self.server.connect()?, trace, options).await?;
+        let mut replay = Replay::connect(&self.server.connect()?, trace, options).await?;
         if replay.pools_reports() && (parent.is_none() || self.share.index == 0) {
             eprintln!("note: progress reports share one connection, to spare this machine's cores");
         }
@@ -143,7 +149,7 @@ impl Args {
             eprintln!("warning: {warning}");
         }
         let soonest_us = replay.service_time_us() + LEAD_US;
-        let start_us = match (self.start_at_us, parent) {
+        let start_us = match (self.start_at_us, &mut parent) {
             (Some(start_us), _) => {
                 let hopcheck_client::ClockOffset { offset_us, error_us, .. } =
                     replay.clock_offset();
@@ -156,7 +162,15 @@ impl Args {
             (None, Some(parent)) => parent.agree_on_start(soonest_us).await?,
             (None, None) => soonest_us,
         };
-        let report = |line, verdict| tell.send((line, verdict)).map_err(std::io::Error::other);
+        if let Some(mut parent) = parent {
+            let tell = tell.clone();
+            replay = replay.beside(async move {
+                drop(tell.send(None));
+                parent.next_word().await;
+            });
+        }
+        let report =
+            |line, verdict| tell.send(Some((line, verdict))).map_err(std::io::Error::other);
         Ok(replay.run(start_us, report).await?)
     }
 }

@@ -3,6 +3,9 @@
 //! Each child reads the whole trace and keeps its share. Once its switches are connected, it prints
 //! the soonest start that suits it, and the parent answers with the latest of those. After that the
 //! child prints verdicts as JSON. It stops when its standard input closes, so none outlives the parent.
+//!
+//! A child that has only held lines left prints an empty line. It keeps them until the parent sends
+//! one back, once every child has got that far or ended, since a slow one may yet release them.
 
 use super::{Args, Waits};
 use crate::output::{Exit, Printer};
@@ -12,31 +15,37 @@ use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::mpsc;
 use tempfile::NamedTempFile;
-use tokio::sync::oneshot;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 const READ_BYTES: usize = 1 << 16;
 
 /// A child's view of its parent.
-pub struct Parent(oneshot::Receiver<String>);
+pub struct Parent(UnboundedReceiver<String>);
 
 impl Parent {
     pub fn follow() -> Self {
-        let (tell, start) = oneshot::channel();
+        let (tell, words) = unbounded_channel();
         std::thread::spawn(move || {
-            let mut lines = io::stdin().lines().map_while(Result::ok);
-            drop(lines.next().map(|line| tell.send(line)));
-            lines.for_each(drop);
+            io::stdin().lines().map_while(Result::ok).for_each(|line| drop(tell.send(line)));
             std::process::exit(2);
         });
-        Self(start)
+        Self(words)
     }
 
-    pub async fn agree_on_start(self, soonest_us: i64) -> anyhow::Result<i64> {
+    pub async fn agree_on_start(&mut self, soonest_us: i64) -> anyhow::Result<i64> {
         writeln!(io::stdout(), "{soonest_us}")?;
-        // Without a start, the parent has gone, and this process is about to.
-        let Ok(start) = self.0.await else { return std::future::pending().await };
-        Ok(start.parse()?)
+        Ok(self.next_word().await.parse()?)
     }
+
+    pub async fn next_word(&mut self) -> String {
+        // Without one, the parent has gone, and this process is about to.
+        let Some(word) = self.0.recv().await else { return std::future::pending().await };
+        word
+    }
+}
+
+pub fn say_all_is_sent() -> io::Result<()> {
+    writeln!(io::stdout())
 }
 
 pub fn run(
@@ -64,7 +73,7 @@ pub fn run(
             writeln!(child.stdin.as_ref().expect("it is piped"), "{start_us}")?;
         }
     }
-    relay(outputs, printer, waits)?;
+    relay(&children, outputs, printer, waits)?;
     for mut child in children {
         let _keep_open = child.stdin.take();
         printer.raise(match child.wait()?.code() {
@@ -123,21 +132,40 @@ fn spawn(
 
 /// Prints the children's lines as they come, never mixing two.
 fn relay(
+    children: &[Child],
     outputs: Vec<BufReader<ChildStdout>>,
     printer: &mut Printer,
     waits: &mut Waits,
 ) -> anyhow::Result<()> {
-    let (tell, blocks) = mpsc::sync_channel::<Vec<u8>>(64);
+    // `None` says that one more child has sent all its lines.
+    let (tell, blocks) = mpsc::sync_channel::<Option<Vec<u8>>>(64);
     for mut output in outputs {
         let tell = tell.clone();
         std::thread::spawn(move || {
-            while let Ok(Some(block)) = whole_lines(&mut output)
-                && tell.send(block).is_ok()
-            {}
+            let mut is_sending = true;
+            while let Ok(Some(mut block)) = whole_lines(&mut output) {
+                if take_empty_line(&mut block) {
+                    is_sending = false;
+                    drop(tell.send(None));
+                }
+                if tell.send(Some(block)).is_err() {
+                    return;
+                }
+            }
+            drop(is_sending.then(|| tell.send(None)));
         });
     }
     drop(tell);
+    let mut sending = children.len();
     for block in blocks {
+        let Some(block) = block else {
+            sending -= 1;
+            for child in children.iter().filter(|_| sending == 0) {
+                // It may have ended.
+                drop(writeln!(child.stdin.as_ref().expect("it is piped")));
+            }
+            continue;
+        };
         if printer.is_json() {
             io::stdout().write_all(&block)?;
             continue;
@@ -159,4 +187,9 @@ fn whole_lines(output: &mut BufReader<ChildStdout>) -> io::Result<Option<Vec<u8>
         output.read_until(b'\n', &mut block)?;
     }
     Ok(block.ends_with(b"\n").then_some(block))
+}
+
+fn take_empty_line(lines: &mut Vec<u8>) -> bool {
+    let is_empty = |at: &usize| lines[*at] == b'\n' && (*at == 0 || lines[at - 1] == b'\n');
+    (0..lines.len()).find(is_empty).map(|at| lines.remove(at)).is_some()
 }
