@@ -9,7 +9,7 @@
 **Fix.** It stands for a silent peer only if that was given up, and those that were not are a majority. With two of three given up, either could have gone on with it, and a reverted copy with the other.
 It syncs its first term's blank entry before it sends any entry, and that entry ends its standing for silent peers. They go by whether it has joined, so no message has changed.
 
-What is left can't be told apart from a first start. A chosen disk that is still marked goes on with empty disks if every node answers, so if both other disks are lost too, nothing says so. And a copy from before its first start doesn't wait for a node that was given up, even if that came back.
+[The loss of both other disks](chosen-disk-goes-on-alone.md) was mended later. What is left can't be told apart from a first start: a copy from before then doesn't wait for a node that was given up, even if that came back.
 
 **Tests.** `stale_chosen_disks` and `old_chosen_copies` in the simulation's `restores`, and `rejoin/tests.rs`.
 

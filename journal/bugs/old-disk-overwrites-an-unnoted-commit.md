@@ -8,10 +8,25 @@
 
 **Fix.** A starting node works the note out from its peers' reports, before it takes on any later vote. An entry that a quorum stores beside a vote for the leader that wrote it is committed, by Raft's own argument. It also takes over a peer's note.
 
-One case is left. The change is on just one current disk of three, with no note, since the other copy was on the disk that stays old. That equals a run in which the change was never committed and the *other* current disk is the old copy, where the later term is right. Only syncing a note before each acknowledgement would tell them apart. That doubles every commit, for a case that takes most disks rolled back and run, so it wasn't done.
-
 **Tests.** `unnoted_commits` in the simulation's `restores`, and `rejoin/tests.rs`.
 
-**Tried.** One more sync before a term's first acknowledgement doesn't help: the copy can be taken at any time within a term.
-
 **Cost.** None.
+
+## The case that is left, and why no fix is possible
+
+A and B acknowledge a change while C lags, and the power goes before either notes the commit. **Old copies of both A and B** are started, and elect a leader. Then A's current disk is put back, and the later term cuts the change from it.
+
+**One old disk can't do this.** To cut the change takes a leader that lacks it. A starting node takes its floor from every peer that may have been in a quorum with it, and votes for nobody behind that.
+So a leader without the change needs every disk that had it to be old at one time. The simulation's `forgotten_entries` and the promise check's `OldDisk` try the single old disk.
+
+**The change is lost before the current disk returns.** The old copies hold the very bytes of a power cut at the time of the copy, so they must go on, [unless a gateway or verifier remembers more](../what-no-disk-can-show.md).
+They then give the change's position to another, and acknowledge that. No log can hold both. What remains is only whether A's copy is erased, or kept for the operator. We worked through four ways to keep it, on paper:
+
+| way | why it fails |
+|---|---|
+| One more sync before a term's first acknowledgement | The copy can be taken at any time within a term |
+| A note of each commit on a quorum, before the acknowledgement | It doubles every commit, and B and C still go on without the change, as a majority that agrees. A would wait with its copy, as it does today when it has the note |
+| Wait whenever a returning disk has entries that a later term would cut | Every leader that dies under load returns so. Each crash would need an operator |
+| Each start stores a random id, which peers remember, and a node waits if most disks lack the ids that it heard | It tells the runs apart only if most current disks return together. With A alone, all disks read as if A were an old copy with an entry that was never committed, and such a node must catch up by itself |
+
+`an_entry_outlasts_a_run_of_all_nodes_on_older_copies_if_one_disk_with_it_comes_back`, in the simulation's tests, shows the loss and is expected to fail.
