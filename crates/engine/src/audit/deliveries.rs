@@ -2,12 +2,15 @@
 //!
 //! An audit takes a header that nothing delivers for unused, so whoever follows outages has to ask.
 //! Each class is walked, and takes one of the caller's `visits` for each vertex. An answer is exact
-//! but for the destinations that it calls unknown.
+//! but for the destinations that it calls unknown, and for headers that take too many matches.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use hopcheck_model::{End, Key, KeyRange, Match, Scope, Step, SwitchId};
+use hopcheck_model::{
+    End, Interval, Key, KeyRange, Masked, Match, Prefix, Scope, Stage, Step, SwitchId,
+};
+use hopcheck_tables::ActionId;
 
 use super::extents::own_ranges;
 use super::local::excused;
@@ -16,11 +19,11 @@ use crate::area::{Area, Areas, areas, changed_switches, clip};
 use crate::budget::Job;
 use crate::sets::{Bdd, Set};
 use crate::store::{Plane, Side, View};
-use crate::walk::{Analysis, Class, Fate, State, Walker};
+use crate::walk::{Analysis, Class, Fate, Packet, State, VertexId, Walker};
 
-/// A class is unknown if its answer takes more ranges of destinations than this,
+/// A class is unknown if its answer takes more ranges of destinations than this.
 const MOST_RANGES: usize = 65_536;
-/// or more matches of the other fields.
+/// Past so many matches of the other fields, a class's answer has a few wider ones that hold them.
 const MOST_MATCHES: usize = 256;
 
 /// Some headers, as far as they could be worked out.
@@ -29,6 +32,8 @@ pub struct Bounded {
     /// For each of some disjoint matches of the other fields, the destinations that go with it.
     pub found: BTreeMap<Match, Scope>,
     pub unknown: Scope,
+    /// The classes of which every destination is found: each of their ranges, with their prefix.
+    pub classes: Vec<(KeyRange, Prefix)>,
 }
 
 type Parts = Vec<(RangeInclusive<u128>, Match)>;
@@ -37,6 +42,20 @@ impl Engine {
     /// Without one, its routes alone say what it delivers.
     pub fn has_filters(&self, switch: SwitchId) -> bool {
         self.plane.view(Side::After).config(switch).acls().next().is_some()
+    }
+
+    /// Whether it may let in by some port what it denies to its own packets.
+    pub fn admits_by_port(&self, switch: SwitchId) -> bool {
+        let ways = &self.plane.view(Side::After).config(switch).arrivals.ways;
+        let filters = &self.plane.tables.switch(switch).filters;
+        let has = |is_bound: bool, is_a_deny: bool| {
+            filters.iter(Side::After).any(|(_, entry)| {
+                let list = filters.list(entry.list);
+                (list.stage, list.ports.is_some(), entry.action == ActionId::DENY)
+                    == (Stage::In, is_bound, is_a_deny)
+            })
+        };
+        ways.len() > 1 && ways[0].acl.is_some() && has(false, true) && has(true, false)
     }
 
     /// The destinations in a part of the scope for which some start's packet with these fields is
@@ -49,9 +68,13 @@ impl Engine {
     ) -> Bounded {
         self.ask((fields, part), visits, |walk| {
             let view = walk.class.plane.view(Side::After);
-            let possible = walk.delivered(view, &states_of(view, &[switch]));
             let mut sure = walk.delivered(view, &[State { switch, arrival: None }]);
-            if walk.destinations(sure)? != walk.destinations(possible)? {
+            let (own, prefix) = (walk.destinations(sure)?, walk.class.dest.prefix);
+            if own == [(prefix.bits()..=prefix.last(), Match::ANY)] {
+                return Some(own);
+            }
+            let possible = walk.delivered(view, &states_of(view, &[switch]));
+            if own != walk.destinations(possible)? {
                 let wanted = walk.delivered(view, &starts(view));
                 sure = walk.bdd().and(wanted, possible);
             }
@@ -65,6 +88,18 @@ impl Engine {
             let view = walk.class.plane.view(Side::After);
             let wanted = walk.delivered(view, &starts(view));
             walk.matches(!wanted)
+        })
+    }
+
+    /// The headers in a part of the scope that are delivered, and not just to a local prefix.
+    pub fn delivered_beyond_local(&mut self, part: &Scope, visits: &mut usize) -> Bounded {
+        self.ask((Match::ANY, part), visits, |walk| {
+            let (analysis, roots) = walk.analyse_starts();
+            let all = Vec::from_iter(roots.iter().map(|&it| analysis.fate(it).delivered));
+            let local = excused(walk.walker, &analysis, &roots, End::NoRoute);
+            let all = walk.bdd().union(&all);
+            let beyond = walk.bdd().minus(all, local);
+            walk.matches(beyond)
         })
     }
 
@@ -113,6 +148,7 @@ fn each_class(
     mut parts_of: impl FnMut(&mut Walk) -> Option<Parts>,
 ) -> Bounded {
     let (mut found, mut unknown) = (BTreeMap::<Match, Vec<KeyRange>>::new(), Vec::new());
+    let mut classes = Vec::new();
     for area in areas {
         if *visits == 0 {
             unknown.extend(plane.scope().within(area.dest.range()));
@@ -132,14 +168,20 @@ fn each_class(
                 continue;
             };
             let key = |&dst: &u128| Key { dst, ..class.dest.first() };
+            let mut named = Vec::new();
             for (dsts, fields) in parts {
-                let range = KeyRange { first: key(dsts.start()), last: key(dsts.end()) };
-                own.within(range).for_each(|it| found.entry(fields).or_default().push(it));
+                for it in own.within(KeyRange { first: key(dsts.start()), last: key(dsts.end()) }) {
+                    found.entry(fields).or_default().push(it);
+                    named.push(it);
+                }
+            }
+            if Scope::from_iter(named) == own {
+                classes.extend(own.ranges().iter().map(|&it| (it, class.dest.prefix)));
             }
         }
     }
     let found = found.into_iter().map(|(fields, all)| (fields, all.into_iter().collect()));
-    Bounded { found: found.collect(), unknown: unknown.into_iter().collect() }
+    Bounded { found: found.collect(), unknown: unknown.into_iter().collect(), classes }
 }
 
 /// The work on one class.
@@ -149,7 +191,7 @@ struct Walk<'a> {
     visits: &'a mut usize,
 }
 
-impl Walk<'_> {
+impl<'a> Walk<'a> {
     fn bdd(&mut self) -> &mut Bdd {
         &mut self.walker.bdd
     }
@@ -199,17 +241,46 @@ impl Walk<'_> {
         self.bdd().minus(spoiled, wanted)
     }
 
-    fn a_links_own(&mut self) -> Set {
-        let (plane, dest) = (self.class.plane, self.class.dest);
-        if !plane.local.overlapping(dest.vrf, dest.prefix).any(|it| it.is_link) {
-            return Set::NONE;
-        }
-        let view = plane.view(Side::After);
+    fn analyse_starts(&mut self) -> (Analysis<'a>, Vec<VertexId>) {
+        let view = self.class.plane.view(Side::After);
         let roots = Vec::from_iter(starts(view).iter().map(|it| it.vertex(view)));
         let analysis = Analysis::new(self.walker, view, self.class, roots.iter().copied());
         *self.visits = self.visits.saturating_sub(analysis.graph.len());
         let roots = Vec::from_iter(roots.into_iter().map(|it| analysis.graph.id(it)));
-        excused(self.walker, &analysis, &roots, End::Discard)
+        (analysis, roots)
+    }
+
+    fn a_links_own(&mut self) -> Set {
+        let (plane, dest) = (self.class.plane, self.class.dest);
+        let has_a_link = |(vrf, _)| plane.local.overlapping(vrf, dest.prefix).any(|it| it.is_link);
+        if !plane.network().vrfs().any(has_a_link) {
+            return Set::NONE;
+        }
+        let (analysis, roots) = self.analyse_starts();
+        let own = excused(self.walker, &analysis, &roots, End::Discard);
+        let leaked = self.leaked_to_links(&analysis, &roots);
+        self.bdd().union(&[own, leaked])
+    }
+
+    /// What is delivered only in other VRFs, by switches that declare it there as a link's.
+    fn leaked_to_links(&mut self, analysis: &Analysis, starts: &[VertexId]) -> Set {
+        let (class, graph, bdd) = (self.class, &analysis.graph, &mut self.walker.bdd);
+        let reached = graph.forward(bdd, starts.iter().map(|&it| (it, Set::ALL)), |_| true);
+        let (mut all, mut others) = (Set::NONE, Set::NONE);
+        for ending in graph.endings().iter().filter(|it| it.end == End::Delivered) {
+            let seen = Packet::of(class, graph.vertex(ending.vertex).parts().0).map(|it| it.dest());
+            let seen = seen.filter(|it| it.vrf != class.dest.vrf && it.prefix == class.dest.prefix);
+            let local =
+                seen.iter().flat_map(|it| class.plane.local.declarations(it.vrf, it.prefix));
+            let links = local.filter(|(switch, it)| *switch == ending.switch && it.is_link);
+            let links = Vec::from_iter(links.map(|it| Match::route(class.dest.vrf, it.1.dst)));
+            let (links, delivered) =
+                (class.set_of(bdd, &links), bdd.and(reached[ending.vertex], ending.set));
+            let undeclared = bdd.minus(delivered, links);
+            bdd.grow_by(&mut all, delivered);
+            bdd.grow_by(&mut others, undeclared);
+        }
+        bdd.minus(all, others)
     }
 
     /// Those of which the set has any header.
@@ -230,10 +301,40 @@ impl Walk<'_> {
     fn matches(&mut self, set: Set) -> Option<Parts> {
         let class = self.class;
         let set = class.focused(self.bdd(), set);
-        let all = self.bdd().matches(set, class.dest.prefix, MOST_RANGES)?;
-        let distinct = foldhash::HashSet::from_iter(all.iter().map(|it| it.1)).len();
-        (distinct <= MOST_MATCHES).then_some(all)
+        let Some(all) = self.bdd().matches(set, class.dest.prefix, MOST_RANGES) else {
+            let fields = class.focus.unwrap_or_default();
+            return Some(self.destinations(set)?.into_iter().map(|it| (it.0, fields)).collect());
+        };
+        // Lists of sources are the usual cause, so the ports are kept if they can be.
+        let all = joined_if_many(all, |it| Match { src: None, ..it });
+        Some(joined_if_many(all, |_| Match::ANY))
     }
+}
+
+/// Has one match for all that have the same destinations and the same `key`.
+fn joined_if_many(all: Parts, key: fn(Match) -> Match) -> Parts {
+    if foldhash::HashSet::from_iter(all.iter().map(|it| it.1)).len() <= MOST_MATCHES {
+        return all;
+    }
+    let mut joined = BTreeMap::<_, Match>::new();
+    for (dsts, fields) in all {
+        let own = joined.entry((dsts.into_inner(), key(fields))).or_insert(fields);
+        *own = around(own, &fields);
+    }
+    joined.into_iter().map(|(((first, last), _), fields)| (first..=last, fields)).collect()
+}
+
+/// The narrowest match of the other fields that holds both.
+fn around(a: &Match, b: &Match) -> Match {
+    let shared = |(a, b): (Masked, Masked)| {
+        Masked::new(a.family, a.bits, a.mask & b.mask & !(a.bits ^ b.bits))
+    };
+    let src = a.src.zip(b.src).map(shared).filter(|it| it.mask != 0);
+    let [proto, sport, dport, dscp] = std::array::from_fn(|field| {
+        let (a, b) = (a.intervals()[field], b.intervals()[field]);
+        Interval::new(a.first.min(b.first), a.last.max(b.last))
+    });
+    Match { src, proto, sport, dport, dscp, ..Match::ANY }
 }
 
 /// The leading entries, and every switch with no arrival port.

@@ -144,6 +144,8 @@ pub(super) struct Claims {
     pub unmodelled: BTreeMap<SwitchId, Scope>,
     /// The destinations of all rules that rewrite.
     pub rewritten: Scope,
+    /// The same for each rule by itself.
+    pub rewriting: BTreeSet<KeyRange>,
     /// The matches of all filters that divert.
     pub diverting: BTreeSet<Match>,
     /// Where the destinations of any of these rules begin, and the keys after their ends.
@@ -249,9 +251,10 @@ impl ClaimsReader {
         let ranges = diverted.flat_map(|it| it.ranges().to_vec()).chain(rewritten.iter().copied());
         claims.cuts = ranges.flat_map(|it| [Some(it.first), it.last.next()]).flatten().collect();
         let fragile = intersection(&fragile.into_iter().collect(), &scope);
-        let rewritten = intersection(&rewritten.into_iter().collect(), &scope);
+        let (rewriting, rewritten) =
+            (rewritten.clone(), intersection(&rewritten.into_iter().collect(), &scope));
         let [diverted, denied] = [all_diverted, all_denied].map(Scope::from_iter);
-        Claims { fragile, diverted, denied, rewritten, local, ..claims }
+        Claims { fragile, diverted, denied, rewritten, rewriting, local, ..claims }
     }
 }
 

@@ -1,17 +1,27 @@
 //! Has the engine say what the steps since the last sweep ceased to deliver.
 //!
-//! Rules only nominate destinations: those whose claim ended on a switch with filters, and those that
-//! are rewritten or diverted and now have a loss. A replay then asks about each, up to a bound. Past
-//! that the rules are taken at their word, and the sweep says that it is unsure.
+//! Rules only nominate destinations, and a replay then asks about each, up to a bound. Past that the
+//! rules are taken at their word, and the sweep says that it is unsure.
+//!
+//! | nominated | the question |
+//! |---|---|
+//! | A claim that ended on a switch with filters | Did it deliver anything? |
+//! | A claim that a deny has come to cover | Did that end its delivery? |
+//! | A route that gave way to a deny | Did a loss go on? |
+//! | What needs more than a claim to be delivered, and now has a loss | Which step lost it everywhere? |
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_engine::{Bounded, Engine};
-use hopcheck_model::{Edit, KeyRange, Kind, Match, Network, Op, Position, Scope, Step, SwitchId};
+use hopcheck_model::{
+    Action, Edit, KeyRange, Kind, Match, Network, Op, Position, Scope, Step, SwitchId,
+};
 
 use super::claims::{Claims, Handling, diverts};
+use super::debts::fields_of;
+use super::denials::may_deny;
 use super::moves::Moves;
-use super::ranges::{destinations, difference, intersection, union};
+use super::ranges::{destinations, difference, intersection, prefixes, union};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
 use super::{Sweep, stand_in};
 
@@ -23,6 +33,10 @@ pub(super) const MOST_VISITS: usize = 1_000_000;
 pub(super) struct Said {
     /// What each switch claimed before it, although none of those packets were delivered.
     pub idle: BTreeMap<SwitchId, Scope>,
+    /// What each switch delivered until the step had it deny that.
+    pub fenced: BTreeMap<SwitchId, Scope>,
+    /// Where a route came to deny, and packets were still lost after that.
+    pub still_lost: Scope,
     /// What it lost everywhere, beside the claims that it ended.
     pub lost: Bounded,
 }
@@ -32,6 +46,8 @@ pub(super) struct Nominations {
     steps: BTreeMap<Position, Nomination>,
     /// The destinations of the rules that were altered, and rewrite or divert on either side of that.
     indirect: Vec<KeyRange>,
+    /// The prefixes of the routes among those.
+    rewriting: BTreeSet<KeyRange>,
     /// These may have had filters that they no longer have.
     refiltered: BTreeSet<SwitchId>,
 }
@@ -40,15 +56,35 @@ pub(super) struct Nominations {
 struct Nomination {
     /// The claims that ended.
     ended: BTreeMap<SwitchId, Vec<KeyRange>>,
+    /// Where a switch's filters may have come to deny whole addresses.
+    fencing: BTreeMap<SwitchId, Scope>,
+    /// Where routes came to deny.
+    denying: Scope,
     /// It may have lost other destinations.
     is_suspect: bool,
+}
+
+/// The destinations that may have been delivered with no claim, or not in spite of one, and have a loss.
+#[derive(Default)]
+struct Failing {
+    all: Scope,
+    /// Those that seem to be delivered whatever happens, since they lie in some other local prefix.
+    shadowed: Scope,
 }
 
 impl Said {
     /// For a caller that has no engine to ask, or no visits left.
     pub fn nothing() -> Self {
         let lost = Bounded { unknown: Scope::everything(), ..Bounded::default() };
-        Self { lost, ..Self::default() }
+        Self { lost, still_lost: Scope::everything(), ..Self::default() }
+    }
+
+    fn is_empty(&self) -> bool {
+        let Self { idle, fenced, still_lost, lost } = self;
+        idle.is_empty()
+            && fenced.is_empty()
+            && lost.found.is_empty()
+            && [still_lost, &lost.unknown].iter().all(|it| it.ranges().is_empty())
     }
 }
 
@@ -68,8 +104,23 @@ impl Nominations {
             {
                 own.ended.entry(it.switch).or_default().push(it.range);
             }
-            self.indirect.extend(sides.iter().flatten().any(|it| it.rewrites).then_some(it.range));
+            for route in sides.iter().flatten().filter(|it| it.rewrites) {
+                self.indirect.push(it.range);
+                self.rewriting.insert(KeyRange::of(it.range.first.vrf, route.prefix));
+            }
         }
+        own.denying =
+            moves.routes.iter().filter(|it| it.comes_to_deny()).map(|it| it.range).collect();
+        let mut fencing = BTreeMap::<_, Vec<Scope>>::new();
+        for it in &moves.filters {
+            // A deny for some headers leaves the address delivered, unless it takes a permit's place.
+            let lets_less_in = it.before.as_ref().is_some_and(|it| it.0.action != Action::Deny);
+            let wide = may_deny(it).filter(|it| lets_less_in || fields_of(it) == Match::ANY);
+            wide.for_each(|own| {
+                fencing.entry(it.switch).or_default().push(destinations(&own, network))
+            });
+        }
+        own.fencing = fencing.into_iter().map(|(switch, all)| (switch, union(&all))).collect();
         let filters = moves.filters.iter().flat_map(|it| it.before.iter().chain(&it.after));
         for (filter, _) in filters.filter(|it| diverts(&it.0)) {
             self.indirect.extend(destinations(&filter.matching, network).ranges());
@@ -82,7 +133,7 @@ impl Nominations {
             _ => None,
         }));
         own.is_suspect = is_harmful || self.indirect.len() > known;
-        if own.is_suspect || !own.ended.is_empty() {
+        if !own.is_empty() {
             self.steps.insert(position, own);
         }
     }
@@ -95,31 +146,42 @@ impl Nominations {
         (now, claims): (&mut Engine, &Claims),
         scope: &Scope,
     ) -> Result<BTreeMap<Position, Said>, Unsupplied> {
-        let (failing, mut all) = (self.failing(now, claims, scope), BTreeMap::new());
+        let (mut visits, mut all) = (MOST_VISITS, BTreeMap::new());
+        let mut ended = BTreeMap::<_, Vec<KeyRange>>::new();
+        for (switch, ranges) in self.steps.values().flat_map(|it| &it.ended) {
+            ended.entry(*switch).or_default().extend(ranges);
+        }
+        let ended = ended.into_iter().map(|(switch, it)| (switch, Scope::from_iter(it))).collect();
+        let failing = self.failing(now, (claims, &ended), scope);
+        let silent = self.silent(now, (claims, &ended), &mut visits);
+        let still_lost = with_a_loss(now, &union(self.steps.values().map(|it| &it.denying)));
         self.steps.retain(|_, it| {
+            it.is_suspect &= !failing.all.ranges().is_empty();
             it.ended.retain(|id, _| {
-                self.refiltered.contains(id)
-                    || now.has_filters(*id)
-                    || it.is_suspect && !failing.ranges().is_empty()
+                self.refiltered.contains(id) || now.has_filters(*id) || it.is_suspect
             });
-            !it.ended.is_empty() || it.is_suspect && !failing.ranges().is_empty()
+            it.fencing.retain(|id, own| {
+                *own = intersection(own, &silent[id]);
+                !own.ranges().is_empty()
+            });
+            it.denying = intersection(&it.denying, &still_lost);
+            !it.is_empty()
         });
         if self.steps.is_empty() {
             return Ok(all);
         }
-        let ended = self.steps.values().flat_map(|it| it.ended.values().flatten());
-        let asked = Scope::from_iter(ended.chain(failing.ranges()).copied());
+        let ended =
+            self.steps.values().flat_map(|it| it.ended.values().flatten()).copied().collect();
+        let fencing = self.steps.values().flat_map(|it| it.fencing.values());
+        let asked = union(fencing.chain([&ended, &failing.all, &still_lost]));
         let mut engine = source.unproved_engine(asked.clone(), sweep.debts.swept, window).await?;
-        let (mut visits, targets) = (MOST_VISITS, sweep.targets());
+        let targets = sweep.targets();
         for placed in window.steps() {
             let own = self.steps.remove(&placed.position).unwrap_or_default();
             if placed.step.footprint().touches(&asked) || targets.is_written_by(&placed.step) {
                 yield_now().await;
                 let said = own.apply(&mut engine, &placed.step, &failing, &mut visits);
-                let Bounded { found, unknown } = &said.lost;
-                if !(said.idle.is_empty() && found.is_empty() && unknown.ranges().is_empty()) {
-                    all.insert(placed.position, said);
-                }
+                all.extend((!said.is_empty()).then_some((placed.position, said)));
             }
             if self.steps.is_empty() {
                 break;
@@ -128,60 +190,177 @@ impl Nominations {
         Ok(all)
     }
 
-    /// The destinations that may have been delivered with no claim, or not in spite of one, and have a loss.
-    fn failing(&self, now: &Engine, claims: &Claims, scope: &Scope) -> Scope {
+    /// Of the destinations that each switch may have fenced off, the claims that are idle or have `ended`.
+    fn silent(
+        &self,
+        now: &mut Engine,
+        (claims, ended): (&Claims, &BTreeMap<SwitchId, Scope>),
+        visits: &mut usize,
+    ) -> BTreeMap<SwitchId, Scope> {
+        let mut fencing = BTreeMap::<_, Vec<&Scope>>::new();
+        for (switch, own) in self.steps.values().flat_map(|it| &it.fencing) {
+            fencing.entry(*switch).or_default().push(own);
+        }
+        let silent = |(switch, all): (SwitchId, Vec<&Scope>)| {
+            let claimed = claims.by_switch.get(&switch).filter(|_| now.has_filters(switch));
+            let mut idle = claimed.map(|it| intersection(it, &union(all))).unwrap_or_default();
+            if !idle.ranges().is_empty() {
+                let used = now.delivered_by(switch, (Match::ANY, &idle), visits).found;
+                idle = difference(&idle, &union(used.values()));
+            }
+            (switch, union(ended.get(&switch).into_iter().chain([&idle])))
+        };
+        fencing.into_iter().map(silent).collect()
+    }
+
+    fn failing(
+        &self,
+        now: &Engine,
+        (claims, ended): (&Claims, &BTreeMap<SwitchId, Scope>),
+        scope: &Scope,
+    ) -> Failing {
         if !self.steps.values().any(|it| it.is_suspect) {
-            return Scope::default();
+            return Failing::default();
         }
+        let indirect = self.indirect.iter().copied().collect();
         let diverted = claims.diverting.iter().map(|it| destinations(it, now.network()));
-        let all = Vec::from_iter(diverted.chain([self.indirect.iter().copied().collect()]));
-        let all = intersection(&union(all.iter().chain([&claims.rewritten])), scope);
+        let diverted = union(&Vec::from_iter(diverted));
+        let rewritten = union([&claims.rewritten, &indirect]);
         let plain = difference(&union(claims.by_switch.values()), &claims.diverted);
-        // A claim that a deny makes idle may lie under a rewrite.
-        let part = difference(&all, &plain);
-        let rewritten = union([&claims.rewritten, &self.indirect.iter().copied().collect()]);
-        let filtering = claims
-            .by_switch
-            .iter()
-            .filter(|it| !it.1.ranges().is_empty() && now.has_filters(*it.0));
-        let doubtful = intersection(&rewritten, &union(filtering.map(|it| it.1)));
-        let part = union([&part, &doubtful]);
-        if part.ranges().is_empty() {
-            return part;
+        let mut all = vec![difference(&union([&diverted, &rewritten]), &plain)];
+        let mut shadowed = Vec::from_iter(
+            (claims.rewriting.iter().chain(&self.rewriting).flat_map(|&it| prefixes(it)))
+                .filter(|&(vrf, dst)| {
+                    claims.local.overlapping(vrf, dst).any(|it| it.dst.covers(dst))
+                })
+                .map(|(vrf, dst)| KeyRange::of(vrf, dst)),
+        );
+        let standing = claims.by_switch.iter().map(|it| (it, false));
+        let former = ended.iter().map(|it| (it, self.refiltered.contains(it.0)));
+        for ((&switch, claimed), is_refiltered) in standing.chain(former) {
+            if claimed.ranges().is_empty() || !(is_refiltered || now.has_filters(switch)) {
+                continue;
+            }
+            // A claim that a deny makes idle may lie under a rewrite.
+            all.push(intersection(claimed, &rewritten));
+            // If its own packets aren't let in, any switch on the way can end its delivery.
+            let needy = match is_refiltered || now.admits_by_port(switch) {
+                true => claimed.clone(),
+                false => intersection(claimed, &claims.diverted),
+            };
+            let mut own = Vec::new();
+            for (vrf, dst) in needy.ranges().iter().copied().flat_map(prefixes) {
+                let around =
+                    || claims.local.declarations(vrf, dst).filter(|it| it.1.dst.covers(dst));
+                if around().next().is_some() && around().all(|it| it.0 != switch) {
+                    shadowed.push(KeyRange::of(vrf, dst));
+                } else if !around().any(|it| it.0 == switch && it.1.is_link) {
+                    own.push(KeyRange::of(vrf, dst));
+                }
+            }
+            all.push(own.into_iter().collect());
         }
-        let mut wanting = now.fork();
-        stand_in::want_all(&mut wanting, &part);
-        wanting.classes_with(&part, |kind, _| matches!(kind, Kind::BlackHole | Kind::Loop))
+        let shadowed = Scope::from_iter(shadowed);
+        let all = with_a_loss(now, &intersection(&union(all.iter().chain([&shadowed])), scope));
+        Failing { shadowed: intersection(&shadowed, &all), all }
     }
 }
 
+/// The classes in a part of the scope that have a black hole or a loop, if all of it is wanted.
+fn with_a_loss(engine: &Engine, part: &Scope) -> Scope {
+    if part.ranges().is_empty() {
+        return Scope::default();
+    }
+    let mut wanting = engine.fork();
+    stand_in::want_all(&mut wanting, part);
+    wanting.classes_with(part, |kind, _| matches!(kind, Kind::BlackHole | Kind::Loop))
+}
+
 impl Nomination {
-    fn apply(self, engine: &mut Engine, step: &Step, failing: &Scope, visits: &mut usize) -> Said {
-        let is_asked = self.is_suspect && !failing.ranges().is_empty();
+    fn is_empty(&self) -> bool {
+        !self.is_suspect
+            && self.ended.is_empty()
+            && self.fencing.is_empty()
+            && self.denying.ranges().is_empty()
+    }
+
+    fn apply(
+        self,
+        engine: &mut Engine,
+        step: &Step,
+        failing: &Failing,
+        visits: &mut usize,
+    ) -> Said {
+        let is_asked = self.is_suspect || !self.fencing.is_empty();
         if *visits == 0 && (is_asked || self.ended.keys().any(|&it| engine.has_filters(it))) {
             engine.apply(step);
             return Said::nothing();
         }
         let (mut said, mut delivered, mut unknown) = (Said::default(), Vec::new(), Vec::new());
+        let mut used_by = |engine: &mut Engine, switch, claimed: &Scope, visits: &mut usize| {
+            let own = engine.delivered_by(switch, (Match::ANY, claimed), visits);
+            let used = union(own.found.values().chain([&own.unknown]));
+            unknown.push(own.unknown);
+            used
+        };
         for (switch, ranges) in self.ended {
             let claimed = Scope::from_iter(ranges);
-            if !engine.has_filters(switch) {
-                delivered.push(claimed);
-                continue;
-            }
-            let own = engine.delivered_by(switch, (Match::ANY, &claimed), visits);
-            let used = union(own.found.values().chain([&own.unknown]));
+            let used = match engine.has_filters(switch) {
+                true => used_by(engine, switch, &claimed, visits),
+                false => claimed.clone(),
+            };
             said.idle.extend((used != claimed).then(|| (switch, difference(&claimed, &used))));
             delivered.push(used);
-            unknown.push(own.unknown);
         }
-        match self.is_suspect.then(|| difference(failing, &union(&delivered))) {
-            Some(part) if !part.ranges().is_empty() => {
-                said.lost = engine.apply_losing(step, &part, visits)
-            }
-            _ => engine.apply(step),
+        let delivered = union(&delivered);
+        let fencing = self.fencing.iter().map(|(&switch, own)| {
+            (switch, used_by(engine, switch, &difference(own, &delivered), visits))
+        });
+        let fencing = Vec::from_iter(fencing);
+        match self.is_suspect {
+            true => said.lost = failing.lost_by(engine, step, &delivered, visits),
+            false => engine.apply(step),
         }
+        let lost = union(said.lost.found.values());
+        for (switch, before) in fencing {
+            let denied =
+                difference(&before, &union([&used_by(engine, switch, &before, visits), &lost]));
+            said.fenced.extend((!denied.ranges().is_empty()).then_some((switch, denied)));
+        }
+        said.still_lost = with_a_loss(engine, &self.denying);
         said.lost.unknown = union(unknown.iter().chain([&said.lost.unknown]));
         said
+    }
+}
+
+impl Failing {
+    /// Applies a step, and returns what it loses everywhere beside the claims that it has `ended`.
+    fn lost_by(
+        &self,
+        engine: &mut Engine,
+        step: &Step,
+        ended: &Scope,
+        visits: &mut usize,
+    ) -> Bounded {
+        let [part, shadowed] = [&self.all, &self.shadowed].map(|it| difference(it, ended));
+        let is_shadowed = !shadowed.ranges().is_empty() && step.footprint().touches(&shadowed);
+        let before = is_shadowed.then(|| engine.delivered_beyond_local(&shadowed, visits));
+        if part.ranges().is_empty() {
+            engine.apply(step);
+            return Bounded::default();
+        }
+        let mut lost = engine.apply_losing(step, &part, visits);
+        if let Some(before) = before {
+            let after = engine.delivered_beyond_local(&union(before.found.values()), visits);
+            let left = union(after.found.values().chain([&after.unknown]));
+            for (fields, within) in before.found {
+                let own = lost.found.entry(fields).or_default();
+                *own = union([&*own, &difference(&within, &left)]);
+            }
+            lost.found.retain(|_, it| !it.ranges().is_empty());
+            lost.unknown = union([&lost.unknown, &before.unknown, &after.unknown]);
+            lost.classes.extend(before.classes);
+        }
+        lost
     }
 }

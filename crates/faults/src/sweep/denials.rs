@@ -165,7 +165,9 @@ async fn replay(
 }
 
 /// The match of a new deny, and that of a filter which no longer lets packets pass the denies below it.
-fn may_deny(FilterMove { before, after, .. }: &FilterMove) -> impl Iterator<Item = Match> {
+pub(super) fn may_deny(
+    FilterMove { before, after, .. }: &FilterMove,
+) -> impl Iterator<Item = Match> {
     let [old, new] = [before, after].map(|it| it.as_ref().map(|(filter, _)| filter));
     let is_renumbered = old.zip(new).is_some_and(|(old, new)| {
         (&old.action, old.stage, &old.ports) == (&new.action, new.stage, &new.ports)

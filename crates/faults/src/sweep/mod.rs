@@ -15,7 +15,7 @@
 //! | `claims`, `hidden` | which destinations a switch has as its own, or had before an unmodelled route |
 //! | `moves` | what each step did on its own switches |
 //! | `deliveries` | what of that was delivered, by the engine's word |
-//! | `owing`, `payment` | what that leaves owed, and what retires or pays it |
+//! | `owing`, `leaks`, `payment` | what that leaves owed, and what retires or pays it |
 //! | `ahead`, `restored` | what is owed before a sweep has said so, and retired since a restore |
 //! | `denials` | which losses go on counting behind a deny |
 //! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
@@ -35,6 +35,7 @@ mod deliveries;
 mod denials;
 mod hidden;
 mod lapses;
+mod leaks;
 mod lookback;
 mod moves;
 mod older;

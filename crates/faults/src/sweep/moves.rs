@@ -47,6 +47,23 @@ pub(super) struct RouteMove {
     pub is_rerouted: bool,
 }
 
+impl RouteMove {
+    /// Whether the step has put a deny in the place of a route other than the default.
+    pub fn comes_to_deny(&self) -> bool {
+        let denies = |it: Route| it.handling == Handling::Denies;
+        self.is_rerouted
+            && self.after.is_some_and(denies)
+            && self.before.is_some_and(|it| !denies(it) && it.prefix.length() > 0)
+    }
+
+    /// Whether the switch had these addresses as its own, or took them to where they belong.
+    pub fn was_at_home(&self) -> bool {
+        self.before.is_some_and(|it| {
+            it.prefix.length() > 0 && (it.rewrites || it.handling == Handling::Claims)
+        })
+    }
+}
+
 /// A filter as it was before a step, and as it is after it.
 pub(super) struct FilterMove {
     pub switch: SwitchId,

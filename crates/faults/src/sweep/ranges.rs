@@ -8,6 +8,12 @@ pub(super) fn host_of(header: &Header) -> KeyRange {
     KeyRange::of(header.vrf, Prefix::host(header.family, header.dst))
 }
 
+/// The same addresses in another VRF.
+pub(super) fn in_vrf(mut range: KeyRange, vrf: VrfId) -> KeyRange {
+    (range.first.vrf, range.last.vrf) = (vrf, vrf);
+    range
+}
+
 /// The fewest prefixes that hold the destinations of a match.
 pub(super) fn destinations(matching: &Match, network: &Network) -> Scope {
     let in_each_vrf =

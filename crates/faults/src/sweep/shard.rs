@@ -13,6 +13,7 @@ use super::claims::{Claims, ClaimsReader, Handling, diverts};
 use super::debts::{Debts, Demand, Headers, Owed, tidy};
 use super::deliveries::{Nominations, Said};
 use super::denials::{self, Denials};
+use super::leaks::Leaks;
 use super::moves::{Moves, Survey, Switches};
 use super::owing::{Account, Occasion};
 use super::ranges::{RangeMap, destinations, difference, intersection, outside, union};
@@ -241,7 +242,8 @@ impl Past {
         (past.denials, past.unseen) = (Denials::after(debts), debts.unseen.clone());
         let owed = debts.owed.iter().flat_map(|it| &it.parts);
         owed.for_each(|part| past.interrupted.insert(part.range(), ()));
-        let mut switches = switches(sweep, source, window).await?;
+        let leaks = Leaks::new(sweep, said, &scope);
+        let mut switches = switches(sweep, source, window, leaks.scope()).await?;
         let (mut retiring, no_news) = (Vec::from_iter(&sweep.retiring), Said::default());
         past.account.catch_up(&switches.network);
         for placed in window.steps() {
@@ -250,7 +252,8 @@ impl Past {
                 past.account.handle_waiver(&waiver.expect, &switches.network);
             }
             let expects = sweep.own_expects(position, step);
-            let moves = switches.apply(step, !expects.is_empty());
+            let mut moves = switches.apply(step, !expects.is_empty());
+            let leaked = leaks.split(&mut moves);
             let occasion = Occasion {
                 moment: moment_of(&placed, &switches.network, sweep.now_ms).into(),
                 step,
@@ -263,6 +266,7 @@ impl Past {
                 local: &switches.local,
             };
             past.account.handle_step(&occasion, &moves);
+            past.account.handle_leaked(&occasion, &leaked);
             if occasion.may_have_lost {
                 past.denials.note_loss(step.footprint());
             }
@@ -385,8 +389,9 @@ async fn switches(
     sweep: &Sweep,
     source: &mut Source<'_, impl Supplier>,
     window: &Window,
+    scope: Scope,
 ) -> Result<Switches, Unsupplied> {
-    let (from, scope) = (sweep.debts.swept, Scope::from(source.assignment.range));
+    let from = sweep.debts.swept;
     // Its rules are left unread: only the network tells which of them the steps concern.
     let network = Network::clone(&*source.open(Scope::default(), from).await?.network);
     let mut survey = Survey::new(network.clone());

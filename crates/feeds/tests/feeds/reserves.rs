@@ -115,6 +115,25 @@ fn or_to_one_that_they_hid() {
 }
 
 #[test]
+fn or_to_a_later_table_that_only_some_packets_ask() {
+    let rules =
+        "0: from all lookup local\n32766: from all lookup main\n40000: from 10.0.0.0/8 lookup 7";
+    for (own, later, wanted) in [
+        ("192.0.2.0/24", "default via 10.2.0.2 dev up", "unknown"),
+        ("192.0.2.0/24", "192.0.2.0/25 via 10.2.0.2 dev up", "unknown"),
+        ("default", "192.0.2.0/24 via 10.2.0.2 dev up", "unknown"),
+        ("192.0.2.0/24", "192.0.3.0/24 via 10.2.0.2 dev up", "no_live_port a"),
+        ("192.0.2.0/24", "blackhole default", "no_live_port a"),
+    ] {
+        let routes = format!("{own} via 10.4.0.9 dev wan\n{later} table 7\n10.9.0.0/16");
+        let dumped =
+            edited(&[WAN, ["a/routes.txt", "10.9.0.0/16", &routes]], &[("a/rules.txt", rules)]);
+        dumped.expect(&[("a 192.0.2.1", "delivered a:wan")]);
+        dumped.after_on("a", &port("wan", false)).expect(&[("a 192.0.2.1", wanted)]);
+    }
+}
+
+#[test]
 fn so_do_those_of_the_far_end_if_it_ignores_routes_with_no_carrier() {
     let default = ["a/routes.txt", "10.9.0.0/16", "default via 10.4.0.9 dev wan\n10.9.0.0/16"];
     for (setting, wanted) in [(1, "unknown"), (0, "no_live_port a")] {

@@ -105,6 +105,15 @@ impl Fabric {
         self.and("leaf3", route(AGGREGATE, "deliver".into())).and("leaf3", local)
     }
 
+    /// leaf1 admits to its rack only HTTPS that comes from its uplinks, and so none of its own packets.
+    pub fn with_firewall(self) -> Self {
+        let web = json!({"op": "set_filter", "id": "web", "priority": 20, "ports": ["up1", "up2"],
+            "match": {"dport": 443}, "action": "permit"});
+        let rest = json!({"op": "set_filter", "id": "rest", "priority": 10,
+            "match": {"dst": RACKS[0]}, "action": "deny"});
+        self.and("leaf1", web).and("leaf1", rest)
+    }
+
     /// The VRF blue has the same routes.
     pub fn with_blue(mut self) -> Self {
         for (_, ops) in &mut self.tables {

@@ -4,6 +4,8 @@
 //! decides, and whatever is delivered at the end is paid. The engine says both, so the result doesn't
 //! depend on when sweeps are made.
 
+mod fences;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -22,7 +24,7 @@ use super::deliveries::{MOST_VISITS, Said};
 use super::hidden::{Hidden, is_unmodelled};
 use super::moves::{FilterMove, Moves, RouteMove, leads_on};
 use super::ranges::{
-    RangeMap, destinations, difference, host_of, intersection, outside, prefixes, union,
+    RangeMap, destinations, difference, host_of, in_vrf, intersection, outside, prefixes, union,
 };
 use super::restored::{SinceRestore, Withdrawal};
 
@@ -208,7 +210,7 @@ impl Account {
         for route in &routes {
             self.hide(occasion, &expected.whole, route);
             self.end_retirements(occasion, route);
-            self.withdraw(occasion, &expected, route);
+            self.withdraw(occasion, &expected, route, |_| true);
             self.follow_loopbacks(occasion, &expected.whole, route);
         }
         self.follow_given_up(occasion, &expected.whole, &routes);
@@ -235,6 +237,10 @@ impl Account {
             let known = [&WHOLE, demand].into_iter().filter_map(|it| known.get(it));
             outside(range, &known.flat_map(|it| it.within(range)).collect())
         };
+        for moved in routes.iter().filter(|it| occasion.loses(it)) {
+            self.lose_behind_a_fence(occasion, &expected.whole, moved);
+        }
+        self.raise_fences(occasion, &expected.whole, news);
         // A switch that gives an address up on purpose doesn't speak for another that loses it.
         let given_up = routes.iter().filter(|it| occasion.loses(it)).flat_map(|it| {
             let all =
@@ -255,6 +261,7 @@ impl Account {
             let ranges = lost.ranges().iter().flat_map(|&it| news(&demand_of(&fields), it));
             self.lose(occasion, moves, Headers::new(fields, difference(&ranges.collect(), &told)));
         }
+        routes.iter().for_each(|it| self.deny(occasion, it, |_| true));
         let unknown = &occasion.said.lost.unknown;
         if let Some(witness) =
             occasion.witness.filter(|it| unknown.holds(host_of(&it.header).first))
@@ -266,6 +273,18 @@ impl Account {
             if is_news && !routes.iter().any(was_unmodelled) {
                 self.believe(occasion, witness);
             }
+        }
+    }
+
+    /// The moves of other VRFs' routes, to which this one's addresses may have been leaked.
+    pub fn handle_leaked(&mut self, occasion: &Occasion, moves: &[RouteMove]) {
+        if moves.is_empty() {
+            return;
+        }
+        let (expected, is_indirect) = (Expected::of(occasion), |it: &Debt| it.switch.is_none());
+        for moved in moves {
+            self.withdraw(occasion, &expected, moved, is_indirect);
+            self.deny(occasion, moved, is_indirect);
         }
     }
 
@@ -309,7 +328,7 @@ impl Account {
 
     /// The addresses of a move that its former route got delivered, as far as [`Self::lose`] isn't told.
     fn delivered_before(&self, occasion: &Occasion, moved: &RouteMove) -> Vec<KeyRange> {
-        let Said { idle, lost } = occasion.said;
+        let Said { idle, lost, .. } = occasion.said;
         if moved
             .before
             .is_some_and(|it| matches!(it.handling, Handling::Relays | Handling::Leaks(_)))
@@ -331,6 +350,9 @@ impl Account {
             self.forget(range, |it| is_a_delivery(it) && is_within(it, &lost.matching));
             prefixes(range)
                 .for_each(|(vrf, dst)| names.insert(KeyRange::of(vrf, dst), Names::only(dst)));
+        }
+        for &(range, dst) in occasion.said.lost.classes.iter().filter(|it| it.1.length() > 0) {
+            lost.within.within(range).for_each(|it| names.insert(it, Names::only(dst)));
         }
         let filtered = moves.matches().filter_map(|it| Some((it, it.dst?.enclosing())));
         let mut filtered = Vec::from_iter(filtered.filter(|it| it.1.length() > 0));
@@ -490,18 +512,37 @@ impl Account {
         }
     }
 
-    fn withdraw(&mut self, occasion: &Occasion, expected: &Expected, moved: &RouteMove) {
+    /// A deny in the place of an address's own route retires it, unless packets are still lost on the way.
+    fn deny(&mut self, occasion: &Occasion, moved: &RouteMove, is_meant: impl Fn(&Debt) -> bool) {
+        let Some(before) = moved.before.filter(|_| moved.comes_to_deny()) else { return };
+        let switch = occasion.network.switch_name(moved.switch);
+        let is_its_own = |debt: &Debt| {
+            debt.names.claimed.covers(before.prefix)
+                && (debt.debtor() == Some(switch) || debt.switch.is_none() && moved.was_at_home())
+        };
+        for range in outside(moved.range, &occasion.said.still_lost) {
+            self.alter(range, |demand, debt| {
+                (is_a_delivery(demand) && is_meant(debt) && is_its_own(debt)).then_some(None)
+            });
+        }
+    }
+
+    fn withdraw(
+        &mut self,
+        occasion: &Occasion,
+        expected: &Expected,
+        moved: &RouteMove,
+        is_meant: impl Fn(&Debt) -> bool,
+    ) {
         let length = moved.before.map_or(0, |it| it.prefix.length());
         if !moved.is_rerouted || leads_on(moved.after, length) {
             return;
         }
         let switch = occasion.network.switch_name(moved.switch);
         let retirement = Retirement { switch: switch.clone(), length };
-        let was_its_home = length > 0
-            && moved.before.is_some_and(|it| it.rewrites || it.handling == Handling::Claims);
         for (range, &matching) in expected.within(moved.range) {
             let expected = Headers::new(matching, range.into());
-            self.retire(&expected, (&retirement, was_its_home), |_| true);
+            self.retire(&expected, (&retirement, moved.was_at_home()), &is_meant);
             if let Some(notes) = self.notes(occasion) {
                 let own = notes.withdrawals.entry(switch.clone()).or_default();
                 own.push(Withdrawal { length, expected });
@@ -524,7 +565,7 @@ impl Account {
                     || debt.switch.is_none() && was_its_home
                     || matching.dst.is_some_and(|it| debt.names.claimed.covers(it.enclosing()));
                 let has_room = debt.retired_by.len() < MOST_RETIREMENTS
-                    && debt.retired_by.iter().all(|it| it.switch != *switch);
+                    && debt.retired_by.iter().all(|it| it.switch != *switch || it.is_a_fence());
                 (is_older(debt) && is_about_it && has_room && is_within(demand, matching)).then(
                     || {
                         let mut debt = debt.clone();
@@ -680,6 +721,7 @@ impl Account {
         for (demand, range, debt) in left {
             self.debts.entry(demand).or_default().insert(range, debt);
         }
+        self.lower_fences(engine, claims);
         // The deliveries come first.
         let mut wanted = None;
         for (demand, debts) in &mut self.debts {
@@ -716,7 +758,8 @@ impl Debt {
         let all = prefixes(range).flat_map(|(vrf, dst)| local.declarations(vrf, dst));
         let around = all.filter(|(by, it)| {
             *by == switch
-                && self.debtor() != Some(network.switch_name(switch))
+                && (self.debtor() != Some(network.switch_name(switch))
+                    || self.switch.is_none() && it.is_link)
                 && it.dst.covers(lost)
                 && (it.dst != lost || it.is_link && lost.length() + 2 < lost.family().width())
         });
@@ -838,9 +881,4 @@ fn only(header: &Header) -> Match {
         dport: Interval::only(header.dport),
         dscp: Interval::only(header.dscp.into()),
     }
-}
-
-fn in_vrf(mut range: KeyRange, vrf: VrfId) -> KeyRange {
-    (range.first.vrf, range.last.vrf) = (vrf, vrf);
-    range
 }

@@ -1,0 +1,148 @@
+//! An ACL hides no loss of an address that was delivered, and makes none of one that wasn't.
+
+use hopcheck_model::Kind;
+use serde_json::{Value, json};
+
+use super::fabric::{Fabric, LEAVES, RACKS, SPINES, VIP, expect, via};
+use super::overlaps::{filter, unfilter};
+use super::world::{port, route, unroute};
+
+fn fence(dst: &str) -> Value {
+    filter("fence", json!({"dst": dst}), "deny".into())
+}
+
+fn firewalled() -> Fabric {
+    Fabric::new().with_firewall()
+}
+
+#[test]
+fn a_rack_that_admits_only_its_uplinks_pages_when_it_is_wholly_cut_off() {
+    for fabric in [firewalled(), firewalled().with_bridge()] {
+        fabric.play(|play| {
+            SPINES.iter().for_each(|it| _ = play.change(it, [route(RACKS[0], "discard".into())]));
+            play.assert_pages(RACKS[0]);
+            play.mend();
+        });
+    }
+}
+
+#[test]
+fn so_it_does_when_its_own_switch_is_the_last_to_withdraw_it() {
+    firewalled().play(|play| {
+        let all = SPINES.iter().chain(LEAVES.iter().rev());
+        all.for_each(|it| _ = play.change(it, [unroute(RACKS[0])]));
+        play.assert_pages(RACKS[0]);
+        play.mend();
+    });
+}
+
+#[test]
+fn unless_its_loss_was_expected() {
+    firewalled().play(|play| {
+        for spine in SPINES {
+            play.mean(spine, [unroute(RACKS[0])], expect(Kind::BlackHole, RACKS[0]));
+        }
+        play.withdraw_everywhere(RACKS[0]);
+        play.change("leaf1", [unfilter("web"), unfilter("rest")]);
+        play.assert_silent();
+    });
+}
+
+#[test]
+fn routes_that_are_lost_behind_a_deny_page_once_it_is_lifted() {
+    Fabric::new().play(|play| {
+        play.change("leaf1", [fence(RACKS[0])]);
+        play.withdraw_everywhere(RACKS[0]);
+        play.assert_silent();
+        play.scene.leader.fail_over();
+        play.change("leaf1", [unfilter("fence")]);
+        play.assert_pages(RACKS[0]);
+        play.mend();
+    });
+}
+
+#[test]
+fn so_they_do_if_a_permit_was_taken_away() {
+    let permit =
+        json!({"op": "set_filter", "id": "all", "priority": 2, "match": {}, "action": "permit"});
+    Fabric::new().and("leaf1", fence(RACKS[0])).and("leaf1", permit).play(|play| {
+        play.change("leaf1", [unfilter("all")]);
+        play.withdraw_everywhere(RACKS[0]);
+        play.change("leaf1", [unfilter("fence")]);
+        play.assert_pages(RACKS[0]);
+    });
+}
+
+#[test]
+fn but_not_if_they_never_delivered_or_were_retired() {
+    Fabric::new().and("leaf1", fence(RACKS[0])).play(|play| {
+        play.change("leaf2", [fence(RACKS[1])]);
+        play.change("leaf3", [fence(RACKS[2])]);
+        play.mean("leaf2", [unroute(RACKS[1])], expect(Kind::BlackHole, RACKS[1]));
+        play.change("leaf3", [route(RACKS[2], "deny".into())]);
+        RACKS.iter().for_each(|it| play.withdraw_everywhere(it));
+        LEAVES.iter().for_each(|it| _ = play.change(it, [unfilter("fence")]));
+        play.assert_silent();
+    });
+}
+
+#[test]
+fn a_blocked_host_can_be_null_routed_as_well() {
+    Fabric::new().with_border().play(|play| {
+        play.change("border", [fence("198.51.100.9/32")]);
+        assert!(play.change("border", [route("198.51.100.9/32", "discard".into())]).is_safe());
+        play.assert_silent();
+    });
+}
+
+fn with_blocked_sources(count: u32) -> Fabric {
+    (0..count).fold(Fabric::new().with_vip(), |fabric, it| {
+        let src = format!("{}.{}.3.{}", 20 + it * 5 % 200, it * 7 % 256, it % 256);
+        fabric.and("leaf1", filter(&src, json!({"src": src}), "deny".into()))
+    })
+}
+
+#[test]
+fn a_translated_address_stays_owed_however_many_sources_its_server_blocks() {
+    for count in [20, 300] {
+        with_blocked_sources(count).play(|play| {
+            play.change("leaf1", port("h1", false));
+            play.withdraw_everywhere(VIP);
+            play.change("leaf1", port("h1", true));
+            play.assert_pages(VIP);
+            play.mend();
+            play.mean("leaf2", [unroute(VIP)], expect(Kind::BlackHole, VIP));
+            play.assert_silent();
+            assert!(!play.scene.leader.is_unchecked);
+        });
+    }
+}
+
+#[test]
+fn a_route_that_denies_retires_what_had_an_outage_before() {
+    let back = [port("h1", true), vec![fence(RACKS[0])]].concat();
+    for (dst, home, between) in [(VIP, "leaf2", vec![]), (RACKS[0], "leaf1", back)] {
+        Fabric::new().with_vip().play(|play| {
+            play.change("leaf1", port("h1", false));
+            play.change("leaf1", between.clone());
+            play.change(home, [route(dst, "deny".into())]);
+            play.change("leaf1", port("h1", true));
+            for other in LEAVES.iter().chain(&SPINES).filter(|it| **it != home) {
+                assert!(play.change(other, [unroute(dst)]).is_safe());
+            }
+            assert_eq!(play.pages_for(dst), [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn but_no_loss_that_still_stands() {
+    Fabric::new().play(|play| {
+        play.change("leaf1", port("h1", false));
+        play.change("spine1", [unroute(RACKS[0])]);
+        play.change("leaf2", [via(RACKS[0], &["up2"])]);
+        play.change("leaf3", [route(RACKS[0], "discard".into())]);
+        play.change("leaf1", [route(RACKS[0], "deny".into())]);
+        play.assert_pages(RACKS[0]);
+    });
+}
