@@ -236,6 +236,13 @@ impl Outage {
         others.filter(|it| self.may_go_on_as(it)).filter_map(share).collect()
     }
 
+    /// Whether it is critical, and the other is of addresses that never worked. That gets its own warning.
+    fn outranks(&self, listed: &Sample) -> bool {
+        listed.is_mild
+            && !(self.sample.is_mild || self.sample.is_lost_everywhere())
+            && !listed.is_of_an_unlinked_port()
+    }
+
     /// A prefix that is lost everywhere after an alert has fired is news, and gets its own.
     fn is_older_than(&self, debt: &Sample) -> bool {
         debt.steps.iter().any(|it| it.position > self.fired && !self.sample.steps.contains(it))
@@ -313,6 +320,11 @@ impl Pages {
         let mut shares = self.share_out(listing);
         let lookbacks =
             self.share_out_the_unnamed(&mut shares, listing, (broken, earlier), network);
+        for (outage, own) in self.outages.iter().zip(&mut shares) {
+            if own.iter().all(|it| outage.outranks(it.listed)) {
+                own.clear();
+            }
+        }
         let mut goes_on = Vec::new();
         for ((outage, shares), lookbacks) in self.outages.iter_mut().zip(&shares).zip(lookbacks) {
             let is_unswept = outage.sample.seen > self.debts.swept();
@@ -423,8 +435,13 @@ impl Pages {
             let causes = shares.iter().filter(|it| it.listed.steps.is_empty());
             causes.for_each(|it| telling.entry(id_of(it.fault)).or_default().push(index));
         }
-        for (id, indices) in telling {
+        for (id, mut indices) in telling {
             let listed = &listing.causes[&id];
+            // What only a warning names has yet to be told.
+            let is_grave = |it: &usize| self.outages[*it].is_as_grave_as(listed);
+            if indices.iter().any(is_grave) {
+                indices.retain(is_grave);
+            }
             let vrf = network.past_vrf_id(&listed.header().vrf);
             let named = Destination::all(indices.iter().flat_map(|&it| self.outages[it].named()));
             let mut rest = Destination::all_of(&listed.fault);

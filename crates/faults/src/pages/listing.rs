@@ -222,8 +222,9 @@ impl Pages {
         let earlier = std::mem::take(&mut self.destinations);
         for (id, mut sample) in listing.causes {
             self.destinations.insert(id.clone(), sample.fault.witness.addresses.clone());
-            let told = telling.get(&id).map_or(&[][..], Vec::as_slice);
-            if told.iter().any(|it| it.is_as_grave_as(&sample)) {
+            let mut told = telling.get(&id).cloned().unwrap_or_default();
+            told.retain(|it| it.is_as_grave_as(&sample));
+            if !told.is_empty() {
                 let mut known = earlier.get(&id).cloned().unwrap_or_default();
                 let parts = grown.iter().filter(|it| it.cause == sample.fault.cause);
                 for fault in [&sample.fault].into_iter().chain(parts) {

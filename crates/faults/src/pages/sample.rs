@@ -209,7 +209,7 @@ impl Sample {
         })
     }
 
-    fn is_of_an_unlinked_port(&self) -> bool {
+    pub fn is_of_an_unlinked_port(&self) -> bool {
         // One that a root cause has grown by may have no paths.
         is_undeclared(&self.fault.witness) || self.fault.cause.ends_with("out of an unlinked port")
     }

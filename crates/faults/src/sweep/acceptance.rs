@@ -16,14 +16,16 @@ use std::sync::Arc;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    End, Expect, Fault, Footprint, Header, Interval, Key, KeyRange, Kind, Masked, Match, Network,
-    Op, Position, Prefix, Scope, Step, SwitchId, Target, Violation,
+    End, Expect, Fault, Footprint, Header, Interval, Key, KeyRange, Kind, Masked, Match, Name,
+    Network, Op, Position, Prefix, Scope, Step, SwitchId, Target, Violation,
 };
 use hopcheck_oracle::Oracle;
 
 use super::audits::{lacks_a_route, reach_of};
 use super::classes::{Class, Classes};
-use super::debts::{Accepted, Debts, Headers, Lapsed, Overlap, Suspended, other_fields, tidy};
+use super::debts::{
+    Accepted, Debts, Headers, Lapsed, Overlap, Part, Shut, Suspended, fields_of, other_fields, tidy,
+};
 use super::older::{self, Candidate};
 use super::ranges::{destinations, difference, host_of, intersection, prefixes, union};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
@@ -59,6 +61,8 @@ pub(super) struct Expectation {
     pub owed: Scope,
     /// The step may act beyond the prefixes of its routes.
     pub is_broad: bool,
+    /// The links that it shuts.
+    pub shut: Shut,
 }
 
 /// The acceptances of one shard, as a sweep brings them up to date.
@@ -66,10 +70,11 @@ pub(super) struct Acceptances<'a> {
     window: &'a Window,
     from: Position,
     /// As they were at `from`.
-    old: Vec<(String, Arc<Headers>)>,
+    old: Vec<(String, Arc<Headers>, Shut)>,
     old_suspended: Vec<Suspended>,
     old_provisional: Vec<Accepted>,
     old_strays: BTreeMap<Header, BTreeSet<u64>>,
+    old_owed: Scope,
     expectations: Vec<Expectation>,
     /// The witnesses of unsafe verdicts.
     witnesses: &'a [Witnessed],
@@ -80,8 +85,7 @@ pub(super) struct Acceptances<'a> {
     /// What the steps may have brought into or out of an acceptance, less those classes.
     undecided: Scope,
     replayed: BTreeSet<Header>,
-    /// What an unsafe step sent into a cause without expecting that. No other header speaks for these.
-    refused: Vec<Accepted>,
+    refused: Vec<Refusal>,
     pub current: Vec<Accepted>,
     pub provisional: Vec<Accepted>,
     pub strays: BTreeMap<Header, BTreeSet<u64>>,
@@ -89,11 +93,29 @@ pub(super) struct Acceptances<'a> {
     pub lapsed: Vec<Lapsed>,
 }
 
+/// What an unsafe step sent into a cause without expecting that. No other header speaks for these.
+#[derive(Clone)]
+struct Refusal {
+    cause: String,
+    headers: Headers,
+    witness: Header,
+}
+
+impl Refusal {
+    /// Where no filter tells who else was harmed, headers that are apart from the witness speak for themselves.
+    fn bears_on(&self, cause: &str, headers: &Headers) -> bool {
+        let fields = fields_of(&self.headers.matching);
+        self.cause == cause
+            && headers.matching.overlaps(&fields)
+            && (fields != Match::ANY || headers.holds_the_fields_of(&self.witness))
+    }
+}
+
 /// What a trail says of the headers that it speaks for.
 enum Ruling {
     /// And whether that holds only until they are delivered again.
-    Accept(String, bool),
-    Suspend(Overlap),
+    Accept(String, bool, Shut),
+    Suspend(Overlap, Shut),
     /// With the position at which it last held.
     Lapse(Overlap, Position),
 }
@@ -106,7 +128,9 @@ impl<'a> Acceptances<'a> {
         witnesses: &'a [Witnessed],
         wanted: Scope,
     ) -> Self {
-        let old = accepted.iter().map(|it| (it.cause.clone(), Arc::new(it.headers.clone())));
+        let old = accepted
+            .iter()
+            .map(|it| (it.cause.clone(), Arc::new(it.headers.clone()), it.shut.clone()));
         let (decided, undecided, replayed, refused, suspended) = Default::default();
         let old = old.collect();
         lapsed.iter_mut().for_each(|it| it.edits.extend(window.edits_after(from)));
@@ -117,6 +141,7 @@ impl<'a> Acceptances<'a> {
             old_suspended,
             old_provisional: Vec::new(),
             old_strays: BTreeMap::new(),
+            old_owed: Scope::default(),
             strays: BTreeMap::new(),
             provisional: Vec::new(),
             expectations,
@@ -140,7 +165,7 @@ impl<'a> Acceptances<'a> {
         rerouted: &Scope,
         touched: &Scope,
     ) -> Result<(), Unsupplied> {
-        let accepted = union(self.old.iter().map(|(_, it)| &it.within));
+        let accepted = union(self.old.iter().map(|it| &it.1.within));
         let moved = || self.expectations.iter().flat_map(|it| &it.moved);
         let expected = union(moved().map(|it| &it.within));
         let rerouted = intersection(&accepted, rerouted);
@@ -210,19 +235,29 @@ impl<'a> Acceptances<'a> {
         self.strays =
             debts.strays.iter().filter(|it| scope.holds(Key::of(&it.0))).cloned().collect();
         self.old_strays = self.strays.clone();
+        let due = debts.owed.iter().filter(|it| it.retired_by.is_empty());
+        self.old_owed = due.flat_map(|it| &it.parts).map(Part::range).collect();
     }
 
     /// Ends what is provisional in the classes that no replay has followed, if they are `claimed` again.
     /// So it does where the expected change was `retracted`.
     pub fn end_provisional(&mut self, claimed: &Scope, retracted: &Scope) {
         let back = union([&intersection(claimed, &self.undecided), retracted]);
-        for Accepted { cause, headers } in &mut self.provisional {
+        for Accepted { cause, headers, .. } in &mut self.provisional {
             let ended = intersection(&headers.within, &back);
             headers.within = difference(&headers.within, &ended);
             for it in self.current.iter_mut().filter(|it| it.cause == *cause) {
                 it.headers.within = difference(&it.headers.within, &ended);
             }
         }
+    }
+
+    /// Ends what was accepted for as long as some links are shut, if those are all live again.
+    pub fn end_shuts(&mut self, is_live: impl Fn(&(Name, Name)) -> bool) {
+        let lasts = |shut: &Shut| shut.is_empty() || !shut.iter().all(&is_live);
+        self.current.retain(|it| lasts(&it.shut));
+        self.provisional.retain(|it| lasts(&it.shut));
+        self.suspended.retain(|it| lasts(&it.shut));
     }
 
     /// Returns what is excused for this sweep only.
@@ -274,7 +309,7 @@ impl<'a> Acceptances<'a> {
     ) -> Result<bool, Unsupplied> {
         let may_be_meant = |header: &Header| {
             self.expectations.iter().any(|it| it.may_move(header))
-                || self.old.iter().any(|(_, it)| it.hold(header))
+                || self.old.iter().any(|it| it.1.hold(header))
         };
         headers.retain(|it| !self.replayed.contains(it) && may_be_meant(it));
         // Where no step has come, nothing has been expected.
@@ -301,8 +336,12 @@ impl<'a> Acceptances<'a> {
         for (ruling, Candidate { header, parts, .. }) in rulings.into_iter().zip(candidates) {
             let mut parts = parts.into_iter();
             match ruling {
-                Ruling::Accept(cause, is_provisional) => {
-                    let all = parts.map(|headers| Accepted { cause: cause.clone(), headers });
+                Ruling::Accept(cause, is_provisional, shut) => {
+                    let all = parts.map(|headers| Accepted {
+                        cause: cause.clone(),
+                        headers,
+                        shut: shut.clone(),
+                    });
                     self.provisional.extend(all.clone().filter(|_| is_provisional));
                     self.current.extend(all);
                 }
@@ -320,12 +359,13 @@ impl<'a> Acceptances<'a> {
                         self.lapsed.push(Lapsed { cause, kind, intent, headers, since, edits });
                     }
                 }
-                Ruling::Suspend(overlap) => {
+                Ruling::Suspend(overlap, shut) => {
                     let own = parts.find(|it| it.hold(&header));
                     self.suspended.extend(own.map(|headers| Suspended {
                         overlap,
                         header,
                         headers,
+                        shut,
                     }));
                 }
             }
@@ -405,7 +445,7 @@ impl<'a> Acceptances<'a> {
             BTreeSet::from_iter(waiting.map(|(header, kind)| (self.class_of(&header), kind)));
         let overlapped = BTreeSet::from_iter(trails.iter().flat_map(Trail::overlapped).cloned());
         let (mut rulings, mut generalised, mut spoiled) = (Vec::new(), BTreeSet::new(), Vec::new());
-        for Trail { header, meant, suspended, strays, seen, harmed } in trails {
+        for Trail { header, meant, suspended, strays, seen, harmed, .. } in trails {
             if !(strays.is_empty() || meant.is_empty() && suspended.is_empty()) {
                 self.strays.insert(header, strays);
             }
@@ -413,21 +453,24 @@ impl<'a> Acceptances<'a> {
             let seen = seen.filter(|it| it.network.has_vrf(header.vrf));
             let Some(Sight { faults, listed, network, .. }) = seen.as_deref() else {
                 // It is too complex to follow, or its VRF is removed, so it keeps what it had.
-                self.current.extend(meant.into_iter().map(|(cause, Meant { all, .. })| {
+                self.current.extend(meant.into_iter().map(|(cause, Meant { all, shut, .. })| {
                     let within = class.unwrap_or(host_of(&header)).into();
-                    Accepted { cause, headers: all.to(within) }
+                    Accepted { cause, headers: all.to(within), shut }
                 }));
                 continue;
             };
             for (cause, matching) in harmed {
                 // The classes of a destination differ only by filters, and each has its own header.
-                let within = match (Match { vrf: None, dst: None, ..matching }) == Match::ANY {
+                let is_for_it =
+                    matching.dst == Some(Prefix::host(header.family, header.dst).into());
+                let within = match fields_of(&matching) == Match::ANY || is_for_it {
                     true => class.unwrap_or(host_of(&header)).into(),
                     false => destinations(&matching, network),
                 };
                 if has(faults, &cause) && !meant.contains_key(&cause) {
                     let may_resume = suspended.iter().any(|it| it.0.cause.as_ref() == Some(&cause));
-                    let refusal = Accepted { cause, headers: Headers::new(matching, within) };
+                    let refusal =
+                        Refusal { cause, headers: Headers::new(matching, within), witness: header };
                     spoiled.extend((!may_resume).then(|| refusal.clone()));
                     self.refused.push(refusal);
                 }
@@ -439,8 +482,12 @@ impl<'a> Acceptances<'a> {
                 let parts = vec![all.to(within)];
                 Candidate { header, onsets: onsets.clone(), parts }
             };
-            let suspend =
-                |overlap, meant| Some((Ruling::Suspend(overlap), candidate(meant, class?.into())));
+            let suspend = |overlap, meant: &Meant| {
+                Some((
+                    Ruling::Suspend(overlap, meant.shut.clone()),
+                    candidate(meant, class?.into()),
+                ))
+            };
             let mut for_the_undecided = |overlap: &Overlap, meant: &Meant, reach: &Scope| {
                 let cause = overlap.cause.clone()?;
                 generalised
@@ -450,7 +497,7 @@ impl<'a> Acceptances<'a> {
                 let since = meant.expected_at.unwrap_or(self.from);
                 let ruling = match overlapped.contains(&cause) {
                     true => Ruling::Lapse(overlap.clone(), since),
-                    false => Ruling::Accept(cause, meant.is_provisional),
+                    false => Ruling::Accept(cause, meant.is_provisional, meant.shut.clone()),
                 };
                 (!alike.ranges().is_empty()).then(|| (ruling, candidate(meant, alike)))
             };
@@ -472,31 +519,43 @@ impl<'a> Acceptances<'a> {
                     continue;
                 }
                 let within = class.unwrap_or_else(|| listed_range(&header, fault)).into();
-                let ruling = Ruling::Accept(fault.cause.clone(), meant.is_provisional);
+                let ruling =
+                    Ruling::Accept(fault.cause.clone(), meant.is_provisional, meant.shut.clone());
                 rulings.push((ruling, candidate(meant, within)));
             }
         }
-        for Accepted { cause, headers } in &spoiled {
+        for Refusal { cause, headers, .. } in &spoiled {
             let own = self.lapsed.iter_mut().filter(|it| it.cause == *cause);
             own.for_each(|it| it.headers.within = difference(&it.headers.within, &headers.within));
         }
         // A suspension would come to cover a header for which its cause was never meant.
-        rulings.retain(|(ruling, Candidate { header, .. })| {
-            let Ruling::Suspend(Overlap { cause: Some(cause), .. }) = ruling else { return true };
-            !spoiled.iter().any(|it| it.cause == *cause && it.headers.within.holds(Key::of(header)))
+        rulings.retain(|(ruling, Candidate { header, parts, .. })| {
+            let Ruling::Suspend(Overlap { cause: Some(cause), .. }, _) = ruling else {
+                return true;
+            };
+            !spoiled.iter().any(|it| {
+                it.headers.within.holds(Key::of(header))
+                    && parts.iter().any(|own| it.bears_on(cause, own))
+            })
         });
         rulings
     }
 
     fn take_out_what_was_refused(&mut self) {
         self.current = tidy(self.current.drain(..));
-        for Accepted { cause, headers } in &self.refused {
+        let bears_on_one =
+            |it: &&Refusal| self.current.iter().any(|own| it.bears_on(&own.cause, &own.headers));
+        for Refusal { cause, headers, .. } in
+            Vec::from_iter(self.refused.iter().filter(bears_on_one))
+        {
             let own = Vec::from_iter(self.current.extract_if(.., |it| it.cause == *cause));
             // Each filter may multiply the parts, so past a limit its destinations go as a whole.
             let matching = if own.len() > MOST_PARTS { Match::ANY } else { headers.matching };
             let hole = Headers::new(matching, headers.within.clone());
-            let left = own.into_iter().flat_map(|it| it.headers.without(&hole));
-            self.current.extend(left.map(|headers| Accepted { cause: cause.clone(), headers }));
+            for it in own {
+                let left = it.headers.clone().without(&hole);
+                self.current.extend(left.into_iter().map(|headers| it.to(headers)));
+            }
         }
         self.current = tidy(self.current.drain(..));
     }
@@ -511,11 +570,11 @@ impl<'a> Acceptances<'a> {
             if sound_at.contains_key(&header) {
                 return Trail::new(header);
             }
-            let own = self.old.iter().filter(|(_, it)| it.hold(&header));
-            let meant = own.map(|(cause, all)| {
+            let own = self.old.iter().filter(|it| it.1.hold(&header));
+            let meant = own.map(|(cause, all, shut)| {
                 let mut alike = self.old_provisional.iter().filter(|it| it.cause == *cause);
                 let is_provisional = alike.any(|it| it.headers.hold(&header));
-                (cause.clone(), Meant { is_provisional, ..Meant::new(all.clone()) })
+                (cause.clone(), Meant { is_provisional, ..Meant::new(all.clone(), shut.clone()) })
             });
             let meant = meant.collect();
             // It takes those of one header only, its own if it has any, or each sweep would multiply them.
@@ -525,14 +584,18 @@ impl<'a> Acceptances<'a> {
                 .map(|it| it.header)
                 .max_by_key(|it| Header { dst: header.dst, ..*it } == header);
             let own = around.filter(|it| Some(it.header) == nearest);
-            let suspended =
-                own.map(|it| (it.overlap.clone(), Meant::new(it.headers.clone().into()))).collect();
+            let suspended = own
+                .map(|it| {
+                    (it.overlap.clone(), Meant::new(it.headers.clone().into(), it.shut.clone()))
+                })
+                .collect();
             // A step may have cut its class in two.
             let (first, last) = (Header::to(header.vrf, header.family, 0), header);
             let mut alike = self.old_strays.range(first..=last).rev().take(LEAST_CLASSES);
             let alike = alike.find(|it| replay.classes.of(it.0) == replay.classes.of(&header));
             let strays = alike.map(|it| it.1.clone()).unwrap_or_default();
-            let mut trail = Trail { meant, suspended, strays, ..Trail::new(header) };
+            let is_owed = self.old_owed.holds(Key::of(&header));
+            let mut trail = Trail { meant, suspended, strays, is_owed, ..Trail::new(header) };
             if trail.is_followed() {
                 trail.catch_up(replay.look(&header));
             }
@@ -614,7 +677,7 @@ impl Expectation {
         }
     }
 
-    fn may_move(&self, header: &Header) -> bool {
+    pub fn may_move(&self, header: &Header) -> bool {
         self.moved.iter().any(|it| it.hold(header))
     }
 

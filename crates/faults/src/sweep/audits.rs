@@ -84,7 +84,7 @@ struct Listing {
 
 pub(super) fn audit(engine: &mut Engine, agenda: &Agenda) -> Findings {
     let mut by_cause = BTreeMap::<_, Vec<_>>::new();
-    for Accepted { cause, headers } in agenda.accepted {
+    for Accepted { cause, headers, .. } in agenda.accepted {
         by_cause.entry(cause.as_str()).or_default().push(headers);
     }
     Auditor { engine, agenda, by_cause, findings: Findings::default() }.run()

@@ -151,6 +151,20 @@ pub(super) struct Claims {
     /// Where the destinations of any of these rules begin, and the keys after their ends.
     pub cuts: BTreeSet<Key>,
     pub local: LocalPrefixes,
+    down: BTreeSet<(SwitchId, Name)>,
+}
+
+impl Claims {
+    /// Whether a port has a link, and both its ends are up.
+    pub fn is_live(&self, (switch, port): &(Name, Name), network: &Network) -> bool {
+        let Some(switch) = network.switch_id(switch) else { return false };
+        let Some(Port::Link { peer, peer_port }) = network.switch(switch).ports.get(port) else {
+            return false;
+        };
+        [(switch, port.clone()), (*peer, peer_port.clone())]
+            .iter()
+            .all(|it| !self.down.contains(it))
+    }
 }
 
 /// Works [`Claims`] out from a stream of rules, and keeps no route.
@@ -224,6 +238,7 @@ impl ClaimsReader {
             longest.finish(|part, it| parts.add(part, it));
             let Parts { claimed, relayed, unmodelled, denied } = parts;
             all_denied.extend(denied);
+            claims.down.extend(tables.down.iter().map(|port| (id, port.clone())));
             claims.unmodelled.insert(id, unmodelled.into_iter().collect());
             let view = View { network: &network, id, tables: &tables };
             let filters = tables.filters.values();

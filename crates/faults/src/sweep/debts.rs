@@ -113,7 +113,13 @@ pub(super) struct Names {
 pub(super) struct Accepted {
     pub cause: String,
     pub headers: Headers,
+    #[serde(default, skip_serializing_if = "Shut::is_empty")]
+    pub shut: Shut,
 }
+
+/// The links, each by a switch and its port, whose expected shut left a fault. That is accepted, and so
+/// are those that take over from it, only until all of them are up again.
+pub(super) type Shut = BTreeSet<(Name, Name)>;
 
 /// An acceptance that waits for an unexpected fault to leave the expected one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +128,8 @@ pub(super) struct Suspended {
     /// The one that has those findings. It speaks for the others.
     pub header: Header,
     pub headers: Headers,
+    #[serde(default, skip_serializing_if = "Shut::is_empty")]
+    pub shut: Shut,
 }
 
 /// The same for the classes that no sweep has replayed.
@@ -204,9 +212,18 @@ impl Owed {
 }
 
 impl Accepted {
+    pub fn new(cause: String, headers: Headers) -> Self {
+        Self { cause, headers, shut: Shut::new() }
+    }
+
+    /// The same for other headers.
+    pub fn to(&self, headers: Headers) -> Self {
+        Self { cause: self.cause.clone(), headers, shut: self.shut.clone() }
+    }
+
     /// The same for a part of its destinations.
     pub fn cut(&self, part_of: impl Fn(&Scope) -> Scope) -> Self {
-        Self { cause: self.cause.clone(), headers: self.headers.to(part_of(&self.headers.within)) }
+        self.to(self.headers.to(part_of(&self.headers.within)))
     }
 }
 
@@ -250,6 +267,12 @@ impl Headers {
         self.matching.holds(header)
             && self.within.holds(Key::of(header))
             && !self.except.iter().any(|it| it.holds(header))
+    }
+
+    /// Whether it would hold the header, if that had one of its destinations.
+    pub fn holds_the_fields_of(&self, header: &Header) -> bool {
+        let holds = |it: &Match| fields_of(it).holds(header);
+        holds(&self.matching) && !self.except.iter().any(holds)
     }
 
     /// The same headers less some. It may leave out more, if `other` has exceptions or a mask with gaps.
@@ -359,7 +382,7 @@ impl Debts {
     /// Likewise, for a fault that is known to have been expected.
     pub fn accept(&mut self, cause: String, matching: Match, network: &Network) {
         let headers = Headers::new(matching, destinations(&matching, network));
-        self.accepted.push(Accepted { cause, headers });
+        self.accepted.push(Accepted::new(cause, headers));
     }
 
     /// Takes over what a log owed that was given up. It knew what became of the backup's debts, so
@@ -408,7 +431,7 @@ impl Debts {
         };
         if lost.swept_ms == self.adopted_ms {
             // What both have accepted isn't outdated.
-            for Accepted { cause, headers } in &lost.accepted {
+            for Accepted { cause, headers, .. } in &lost.accepted {
                 let Headers { matching, within, except } = own_headers(headers.clone());
                 let own = self
                     .outdated
@@ -455,7 +478,7 @@ impl Debts {
     }
 
     fn end_outdated(&mut self) {
-        for Accepted { cause, headers } in self.outdated.drain(..) {
+        for Accepted { cause, headers, .. } in self.outdated.drain(..) {
             let own = self.accepted.iter_mut().filter(|it| it.cause == cause);
             own.for_each(|it| it.headers.within = difference(&it.headers.within, &headers.within));
         }
@@ -464,7 +487,7 @@ impl Debts {
     /// Once an acceptance of the backup has ended, a later one of the same fault is this log's own.
     pub(crate) fn trim_outdated(&mut self) {
         self.outdated.retain(|it| !it.headers.within.ranges().is_empty());
-        for Accepted { cause, headers } in &mut self.outdated {
+        for Accepted { cause, headers, .. } in &mut self.outdated {
             let own = self.accepted.iter().filter(|it| it.cause == *cause);
             headers.within =
                 intersection(&headers.within, &union(own.map(|it| &it.headers.within)));
@@ -609,16 +632,17 @@ pub(super) fn step_of(moment: &Moment) -> (Position, u64) {
 /// Leaves one acceptance for each cause and each set of other fields, and none that is empty.
 pub(super) fn tidy(accepted: impl IntoIterator<Item = Accepted>) -> Vec<Accepted> {
     let mut alike = BTreeMap::<_, Vec<Scope>>::new();
-    for Accepted { cause, headers: Headers { matching, within, except } } in accepted {
+    for Accepted { cause, headers: Headers { matching, within, except }, shut } in accepted {
         // The scope says it all, unless the mask has gaps.
         let dst = matching.dst.filter(|it| it.as_prefix().is_none());
         alike
-            .entry((cause, Match { vrf: None, dst, ..matching }, except))
+            .entry((cause, Match { vrf: None, dst, ..matching }, except, shut))
             .or_default()
             .push(within);
     }
-    let joined = alike.into_iter().map(|((cause, matching, except), scopes)| Accepted {
+    let joined = alike.into_iter().map(|((cause, matching, except, shut), scopes)| Accepted {
         cause,
+        shut,
         headers: Headers { matching, within: union(&scopes), except },
     });
     joined.filter(|it| !it.headers.within.ranges().is_empty()).collect()

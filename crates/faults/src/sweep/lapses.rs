@@ -56,14 +56,10 @@ pub(super) async fn review(
                 engine.snapshot().apply_sparing(&step, (it.kind, &it.cause), &shared, &mut visits);
             let shared = it.headers.to(shared);
             let spared = spared.iter().filter_map(|part| shared.and(part));
-            reviewed
-                .excused
-                .extend(spared.map(|headers| Accepted { cause: it.cause.clone(), headers }));
+            reviewed.excused.extend(spared.map(|headers| Accepted::new(it.cause.clone(), headers)));
         }
         it.headers.within = difference(&it.headers.within, &within);
-        reviewed
-            .accepted
-            .push(Accepted { cause: it.cause.clone(), headers: it.headers.to(within) });
+        reviewed.accepted.push(Accepted::new(it.cause.clone(), it.headers.to(within)));
     }
     lapsed.retain(|it| !it.headers.within.ranges().is_empty());
     Ok(reviewed)

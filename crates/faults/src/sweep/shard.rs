@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Edit, Expect, Footprint, KeyRange, Match, Moment, Network, Position, Scope, SwitchId, VrfId,
+    Edit, Expect, Footprint, Header, Key, KeyRange, Match, Moment, Network, Op, Port, Position,
+    Scope, SwitchId, VrfId,
 };
 
 use super::acceptance::{Acceptances, Expectation, corners};
 use super::audits::{self, Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
-use super::debts::{Debts, Demand, Headers, Owed, tidy};
+use super::debts::{Accepted, Debts, Demand, Headers, Owed, Shut, fields_of, tidy};
 use super::deliveries::{Nominations, Said};
 use super::denials::{self, Denials};
 use super::leaks::Leaks;
@@ -25,6 +26,8 @@ use crate::moments::moment_of;
 /// An audit has one witness for each root cause. If that was expected, the next audit shows
 /// another. Whatever is left after so many counts as unexpected.
 const MOST_AUDITS: usize = 6;
+/// So many of the newest witnesses of filters are tried on as many rewritten destinations.
+const MOST_TRANSLATED: usize = 8;
 
 /// What the steps since the last sweep have done.
 #[derive(Default)]
@@ -35,6 +38,8 @@ struct Past {
     denials: Denials,
     /// Those of the verdicts, and the like for each filter that their steps altered.
     witnesses: Vec<Witnessed>,
+    /// Those of them that a filter tells from the other headers of their destinations.
+    filtered: Vec<Witnessed>,
     /// What each step moved that brought a black hole or a loop.
     harmed: Vec<Scope>,
     expectations: Vec<Expectation>,
@@ -69,6 +74,8 @@ pub(super) async fn sweep(
     if !said.is_empty() {
         past = Past::read(sweep, source, &window, &said).await?;
     }
+    past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
+    past.translate_witnesses(&claims, &sweep.debts.accepted);
 
     let claimed = union(claims.by_switch.values());
     let (hidden, unused) = std::mem::take(&mut past.account.hidden).close();
@@ -108,7 +115,6 @@ pub(super) async fn sweep(
     }
     let lapsed = sweep.debts.lapsed.iter().filter_map(|it| it.within(&scope));
     let old = (tidy(accepted), suspended, lapsed.collect());
-    past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
     let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_empty()).map(Owed::scope));
     let wanted =
         union(unpaid.iter().chain([&claims.fragile]).chain(fenced.iter().map(|it| &it.within)));
@@ -125,6 +131,7 @@ pub(super) async fn sweep(
 
     let mut audits_left = MOST_AUDITS;
     let findings = loop {
+        acceptances.end_shuts(|link| claims.is_live(link, network));
         let accepted = tidy(acceptances.current.iter().chain(&excused).cloned());
         let agenda = Agenda {
             scope: &scope,
@@ -311,8 +318,34 @@ impl Past {
     /// A verdict shows one header, but each filter of its step may have harmed others.
     fn note_witness(&mut self, shown: &Witnessed, moves: &Moves) {
         let others = BTreeSet::from_iter(moves.matches().flat_map(|it| corners(it, &shown.header)));
-        self.witnesses.extend(others.into_iter().map(|header| Witnessed { header, ..*shown }));
-        self.witnesses.push(*shown);
+        let all = others.iter().map(|&header| Witnessed { header, ..*shown }).chain([*shown]);
+        if moves.matches().any(|it| fields_of(it) != Match::ANY) {
+            self.filtered.extend(all.clone());
+        }
+        self.witnesses.extend(all);
+    }
+
+    /// A filter may also have harmed what is translated to its destinations, where a fault is expected.
+    fn translate_witnesses(&mut self, claims: &Claims, accepted: &[Accepted]) {
+        if self.filtered.is_empty() {
+            return;
+        }
+        let expected = self.expectations.iter().flat_map(|it| &it.moved).map(|it| &it.within);
+        let meant = union(accepted.iter().map(|it| &it.headers.within).chain(expected));
+        let own = claims.rewriting.iter().filter_map(|&it| meant.within(it).next());
+        let own = Vec::from_iter(own.map(|it| it.first).take(MOST_TRANSLATED));
+        let translated = self.filtered.iter().rev().take(MOST_TRANSLATED).flat_map(|it| {
+            own.iter().filter(|own| own.family == it.header.family).map(
+                |&Key { vrf, dst, .. }| Witnessed {
+                    header: Header { vrf, dst, ..it.header },
+                    lost: None,
+                    ..*it
+                },
+            )
+        });
+        // The newest are followed first, so the verdicts' own come after these.
+        self.witnesses.splice(..0, translated);
+        self.witnesses.sort_by_key(|it| it.position);
     }
 
     /// Says whether the step may act beyond the prefixes of its routes.
@@ -343,6 +376,12 @@ impl Past {
             true => scope.clone(),
             false => moves.routes.iter().map(|it| it.range).collect(),
         };
+        let shut = Shut::from_iter(step.ops().filter_map(|(switch, op)| {
+            let Op::SetPort { port, up: false } = op else { return None };
+            let switch = network.switch(switch);
+            matches!(switch.ports.get(port)?, Port::Link { .. })
+                .then(|| (switch.name.clone(), port.clone()))
+        }));
         for expect @ Expect { matching, .. } in expects {
             let cut = |matching: Match, to: &Scope| {
                 Headers::new(matching, intersection(&destinations(&matching, network), to))
@@ -352,7 +391,9 @@ impl Past {
                 [cut(*matching, &routed)].into_iter().chain(filtered.map(|it| cut(it, scope)));
             let moved =
                 Vec::from_iter(moved.filter(|it| !it.within.ranges().is_empty()).map(Arc::new));
-            let ranges = moved.iter().flat_map(|it| it.within.ranges());
+            // A broad step may also move what is rewritten.
+            let all = is_broad.then(|| cut(*matching, scope).within);
+            let ranges = moved.iter().map(|it| &it.within).chain(&all).flat_map(Scope::ranges);
             let owed = ranges.flat_map(|&it| self.account.due(it)).collect();
             self.expectations.push(Expectation {
                 position,
@@ -360,6 +401,7 @@ impl Past {
                 moved,
                 owed,
                 is_broad,
+                shut: shut.clone(),
             });
         }
     }

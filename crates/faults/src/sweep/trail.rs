@@ -3,6 +3,7 @@
 //! - A cause that begins with a step which expected it is *meant*, until it ends.
 //! - So is one that takes over from causes which were all meant, with no new finding. If the header is
 //!   delivered nowhere then, that is *provisional*: it ends when the header is delivered again.
+//! - Those that a link's shut left, and their heirs, end when a sweep finds the link up.
 //! - An unexpected finding that joins a meant cause *suspends* it, until no such finding is left.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,12 +11,12 @@ use std::slice::from_ref;
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Expect, Fault, Header, Key, Kind, Match, Name, Network, Position, Row, SwitchId,
+    End, Expect, Fault, Header, Key, Kind, Match, Name, Network, Position, Prefix, Row, SwitchId,
 };
 use hopcheck_oracle::{Finding, Site};
 
 use super::acceptance::Expectation;
-use super::debts::{Headers, Overlap};
+use super::debts::{Headers, Overlap, Shut, fields_of};
 
 /// One header on its way through the steps.
 pub(super) struct Trail {
@@ -25,6 +26,8 @@ pub(super) struct Trail {
     pub suspended: Vec<(Overlap, Meant)>,
     /// The digests of its entries' losses that nobody expected.
     pub strays: BTreeSet<u64>,
+    /// Nothing delivers it, and nobody meant that. So all its losses count, listed or not.
+    pub is_owed: bool,
     pub seen: Option<Arc<Sight>>,
     /// The causes that it came to have as a verdict's witness, each with the headers that did so too.
     pub harmed: Vec<(String, Match)>,
@@ -41,6 +44,7 @@ pub(super) struct Meant {
     pub expected_at: Option<Position>,
     pub was_suspended: bool,
     pub is_provisional: bool,
+    pub shut: Shut,
 }
 
 /// The step with which a header came to have a cause.
@@ -66,13 +70,14 @@ pub(super) struct Sight {
 }
 
 impl Meant {
-    pub fn new(all: Arc<Headers>) -> Self {
+    pub fn new(all: Arc<Headers>, shut: Shut) -> Self {
         Self {
             all,
             onsets: Vec::new(),
             expected_at: None,
             was_suspended: false,
             is_provisional: false,
+            shut,
         }
     }
 
@@ -91,7 +96,7 @@ impl Meant {
 impl Trail {
     pub fn new(header: Header) -> Self {
         let (meant, suspended, strays, seen, harmed) = Default::default();
-        Self { header, meant, suspended, strays, seen, harmed }
+        Self { header, meant, suspended, strays, is_owed: false, seen, harmed }
     }
 
     /// Whether it has anything to say.
@@ -112,11 +117,24 @@ impl Trail {
 
     /// Its step has altered filters with these matches. If it is theirs, they tell who else is harmed.
     pub fn note_harm(&mut self, old: &BTreeSet<String>, filters: &[Match]) {
-        let is_theirs = filters.iter().any(|it| it.holds(&self.header));
-        let alike = if is_theirs { filters } else { &[Match::ANY] };
+        // They may meet it only once it is translated.
+        let is_theirs = filters.iter().any(|it| fields_of(it).holds(&self.header));
+        let alike = match filters.iter().any(|it| it.holds(&self.header)) {
+            true => filters.to_vec(),
+            false if is_theirs && self.is_rewritten() => {
+                let dst = Some(Prefix::host(self.header.family, self.header.dst).into());
+                filters.iter().map(|it| Match { dst, ..fields_of(it) }).collect()
+            }
+            false => vec![Match::ANY],
+        };
         for cause in &self.unmeant() - old {
             self.harmed.extend(alike.iter().map(|it| (cause.clone(), *it)));
         }
+    }
+
+    fn is_rewritten(&self) -> bool {
+        let faults = self.seen.iter().flat_map(|it| &it.faults);
+        faults.flat_map(|it| it.witness.hops()).any(|it| !it.headers.is_empty())
     }
 
     /// Takes in what stands now, after steps that expected nothing of it.
@@ -150,7 +168,12 @@ impl Trail {
         }
         self.meant.retain(|cause, _| has(&after.faults, cause));
         self.resume(before.as_deref(), &after, step);
-        before.inspect(|it| self.follow_strays([it, &after], expectations));
+        before.as_ref().inspect(|it| self.follow_strays([it, &after], expectations));
+        self.is_owed = match expectations.iter().find(|it| it.may_move(&self.header)) {
+            _ if after.is_delivered => false,
+            Some(own) => own.owed.holds(Key::of(&self.header)),
+            None => self.is_owed || before.is_some_and(|it| it.is_delivered),
+        };
         self.seen = Some(after);
     }
 
@@ -198,15 +221,23 @@ impl Trail {
             || after.is_delivered
             || expectations.iter().any(|it| it.owed.holds(Key::of(&self.header))));
         let mut expectations = expectations.iter().filter(is_about_it);
-        if let Some(all) = expectations.find_map(|it| it.around(&self.header, witness)) {
-            let meant = Meant { expected_at: step, ..Meant::new(all) };
+        if let Some((all, shut)) =
+            expectations.find_map(|it| Some((it.around(&self.header, witness)?, &it.shut)))
+        {
+            let meant = Meant { expected_at: step, ..Meant::new(all, Shut::new()) };
             if kind == Kind::Loop && self.reshapes_an_unmeant_loop([before, after]) {
                 let steps = before.findings_of(topic).filter(|it| it.row == Row::On);
                 self.suspended.extend(
                     is_worse.then(|| (overlap(None, before.digests(steps)), meant.clone())),
                 );
             } else {
-                self.meant.extend(new.iter().map(|it| meant.passed_to(it, step)));
+                for fault in new {
+                    let (cause, mut own) = meant.passed_to(fault, step);
+                    if fault.witness.paths.last().is_some_and(|it| it.end == End::NoLivePort) {
+                        own.shut.clone_from(shut);
+                    }
+                    self.meant.insert(cause, own);
+                }
             }
             // An entry has no route for an unused address, which is no fault until it is sent there.
             let bared = after.listed.iter().filter(|it| {
@@ -236,11 +267,13 @@ impl Trail {
                 self.suspended.push((overlap(Some(cause), unexpected()), meant));
             }
         } else {
-            let old = before.listed.iter().filter(|it| it.witness.topic() == topic);
+            let counted = if self.is_owed { &before.faults } else { &before.listed };
+            let old = counted.iter().filter(|it| it.witness.topic() == topic);
             let old: Option<Vec<_>> = old.map(|it| self.meant.get(&it.cause)).collect();
-            if let Some(meant) = old.and_then(|mut it| it.pop()) {
+            if let Some(all @ [.., meant]) = old.as_deref() {
+                let shut = all.iter().flat_map(|it| it.shut.iter().cloned()).collect();
                 let is_provisional = kind == Kind::BlackHole && !after.is_delivered;
-                let meant = Meant { is_provisional, ..meant.clone() };
+                let meant = Meant { is_provisional, shut, ..Meant::clone(meant) };
                 let heirs = new.iter().filter(|it| has(&after.listed, &it.cause));
                 self.meant.extend(heirs.map(|it| meant.passed_to(it, step)));
             }
@@ -256,11 +289,10 @@ impl Trail {
         if is_expected || !before.network.has_vrf(self.header.vrf) {
             return self.strays.clear();
         }
-        let counts = before.is_delivered || after.is_delivered;
         let (known, mut joined) =
             (std::mem::take(&mut self.strays), BTreeMap::<_, BTreeSet<_>>::new());
         for (switch, finding) in after.entry_losses() {
-            let is_new = counts && before.findings.binary_search(finding).is_err();
+            let is_new = before.findings.binary_search(finding).is_err();
             let own = (is_new || !known.is_empty()).then(|| digest(finding, &after.network));
             let Some(own) = own.filter(|it| is_new || known.contains(it)) else { continue };
             self.strays.insert(own);

@@ -6,7 +6,7 @@
 use std::collections::btree_map::Entry::Vacant;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Action, Family, Match, Name, Prefix, Rewrite};
+use hopcheck_model::{Action, Family, KeyRange, Match, Name, Prefix, Rewrite, Scope, VrfId};
 
 use super::Surroundings;
 use super::next_hops::NextHops;
@@ -109,6 +109,25 @@ impl Fib {
         }
     }
 
+    /// The same for a later table that only some packets ask. No route of that is merged with these, so
+    /// the outermost ones inside it hide it too.
+    fn hide_from_some(&mut self, rest: &Fib) {
+        let takes_on = |(dst, entry): &(&Prefix, &FibEntry)| {
+            let lost =
+                [RouteEffect::Missing, RouteEffect::Throw, RouteEffect::Act(Action::Discard)];
+            !lost.contains(&entry.effect) && self.routes.get(dst) != Some(entry)
+        };
+        let later = rest.routes.iter().filter(takes_on).map(|it| KeyRange::of(VrfId(0), *it.0));
+        let (later, mut outermost) = (Scope::from_iter(later), None::<Prefix>);
+        for (&dst, entry) in self.routes.iter().filter(|_| !self.is_closed) {
+            let is_inside = outermost.is_some_and(|it| it.covers(dst));
+            if !is_inside && entry.effect != RouteEffect::Throw && !is_an_address(dst, entry) {
+                outermost = Some(dst);
+                self.primaries.extend(later.touches(VrfId(0), dst).then_some(dst));
+            }
+        }
+    }
+
     /// What asking this table first, and then `rest`, comes to.
     fn before(self, mut rest: Fib) -> Fib {
         let thrown = Vec::from_iter(
@@ -170,10 +189,22 @@ impl<'a> Fibs<'a> {
         let (standard_rules, merged) = (standard_rules(), BTreeMap::new());
         let mut fibs = Fibs { device, around, tables, standard_rules, merged };
         for (vrf, family) in device.vrfs().iter().flat_map(|vrf| Family::ALL.map(|it| (vrf, it))) {
-            let for_all = fibs.rules(family).iter().filter(|it| it.is_for_all());
-            let (mut merged, mut later) = (Fib::default(), BTreeSet::new());
-            for rule in for_all.rev() {
+            let (mut merged, mut later, mut selected) =
+                (Fib::default(), BTreeSet::new(), Vec::new());
+            // No table hides a selective rule that comes before all but the local one.
+            let is_asked_by_all = |it: &RouteRule| {
+                it.is_for_all() && it.table(vrf).is_some_and(|table| table != LOCAL_TABLE)
+            };
+            let rules = fibs.rules(family);
+            let first = rules.iter().position(is_asked_by_all).unwrap_or(rules.len());
+            let rules = rules.iter().enumerate().filter(|it| it.1.is_for_all() || it.0 > first);
+            for (_, rule) in rules.rev() {
                 let Some(mut own) = fibs.consulted(rule, vrf, family) else { continue };
+                if !rule.is_for_all() {
+                    selected.push(own);
+                    continue;
+                }
+                selected.iter().for_each(|it| own.hide_from_some(it));
                 own.hide(&merged, rule.table(vrf).is_some_and(|it| !later.insert(it)));
                 merged = own.before(merged);
             }

@@ -82,12 +82,28 @@ fn a_route_that_is_not_back_after_an_expected_shut_pages() {
 }
 
 #[test]
-#[should_panic(expected = "10.1.1.0/24: {}")]
-fn known_issue_so_does_one_that_is_not_back_after_an_expected_shut_of_its_link() {
+fn so_does_one_that_is_not_back_after_an_expected_shut_of_its_link() {
     Fabric::new().play(|play| {
         play.mean("spine1", port("d1", false), expect(Kind::BlackHole, RACKS[0]));
         play.change("spine1", [unroute(RACKS[0])]);
         play.change("spine1", port("d1", true));
         play.assert_pages(RACKS[0]);
+    });
+}
+
+#[test]
+fn but_only_once_both_ends_are_up_and_the_route_has_had_its_time() {
+    Fabric::new().play(|play| {
+        play.mean("spine1", port("d1", false), expect(Kind::BlackHole, AGGREGATE));
+        play.change("leaf1", port("up1", false));
+        play.change("spine1", [unroute(RACKS[0])]);
+        play.change("spine1", port("d1", true));
+        play.assert_silent();
+        play.scene.leader.fail_over();
+        play.scene.world.submit("leaf1", port("up1", true));
+        play.scene.round();
+        assert_eq!(play.scene.leader.paged.len(), 0);
+        play.assert_pages(RACKS[0]);
+        play.mend();
     });
 }

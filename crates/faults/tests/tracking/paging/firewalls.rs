@@ -122,7 +122,8 @@ fn a_translated_address_stays_owed_however_many_sources_its_server_blocks() {
 fn a_route_that_denies_retires_what_had_an_outage_before() {
     let back = [port("h1", true), vec![fence(RACKS[0])]].concat();
     for (dst, home, between) in [(VIP, "leaf2", vec![]), (RACKS[0], "leaf1", back)] {
-        Fabric::new().with_vip().play(|play| {
+        let fabric = if dst == VIP { Fabric::new().with_vip() } else { Fabric::new() };
+        fabric.play(|play| {
             play.change("leaf1", port("h1", false));
             play.change("leaf1", between.clone());
             play.change(home, [route(dst, "deny".into())]);

@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Edit, End, Expect, Header, Key, Kind, Prefix, Row, Step, SwitchId, VrfId};
+use hopcheck_model::{
+    Action, Edit, End, Header, Key, Kind, Op, Prefix, Row, Step, SwitchId, VrfId,
+};
 use hopcheck_oracle::{Finding, Oracle};
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -42,12 +44,14 @@ struct Story {
     is_delivered: bool,
     lacks_a_route: bool,
     owed: Due,
+    /// Its delivery ended as its own switch came to deny all of its rack, and nobody meant it to be gone.
+    is_fenced: bool,
 }
 
 impl Story {
-    fn follow(&mut self, header: &Header, oracle: &Oracle, expects: &[Expect]) {
+    fn follow(&mut self, header: &Header, oracle: &Oracle, step: &Step) {
         let is_expected =
-            |kind| expects.iter().any(|it| it.kind == kind && it.matching.holds(header));
+            |kind| step.expectations().any(|it| it.kind == kind && it.matching.holds(header));
         let old = std::mem::take(&mut self.findings);
         for finding in oracle.all_findings_of(header) {
             let due = match (old.get(&finding), is_expected(finding.kind)) {
@@ -72,12 +76,36 @@ impl Story {
             (_, true) => self.owed.min(Due::Either),
             (false, false) => self.owed,
         };
+        self.follow_fence(header, step, was_delivered, is_expected(Kind::BlackHole));
         // A missing route is meant only while it counts, so a prefix that comes back may begin afresh.
         if self.lacks_a_route && !was_delivered && self.is_delivered {
             let losses = self.findings.iter_mut().filter(|it| it.0.kind == Kind::BlackHole);
             losses.for_each(|(_, due)| *due = Due::Either.max(*due));
         }
         self.lacks_a_route = ends(header, oracle).iter().any(|it| it.1 == End::NoRoute);
+    }
+
+    /// A deny excuses a rack's loss only for as long as it stands.
+    fn follow_fence(
+        &mut self,
+        header: &Header,
+        step: &Step,
+        was_delivered: bool,
+        is_expected: bool,
+    ) {
+        let is_its = |it: &&str| it.parse::<Prefix>().unwrap().holds(header.family, header.dst);
+        let Some(rack) = RACKS.iter().position(is_its) else { return };
+        let id = json!({"dst": RACKS[rack]}).to_string();
+        let fence = step.ops().filter(|it| it.0.index() == rack).find_map(|(_, op)| match op {
+            Op::SetFilter(it) if it.id == id => Some(it.action == Action::Deny),
+            Op::DeleteFilter { id: own } if *own == id => Some(false),
+            _ => None,
+        });
+        self.is_fenced |= was_delivered && fence == Some(true);
+        self.is_fenced &= !self.is_delivered && !is_expected;
+        if self.is_fenced && fence == Some(false) {
+            (self.owed, self.is_fenced) = (Due::Yes, false);
+        }
     }
 
     fn due(&self, kind: Kind) -> Due {
@@ -109,11 +137,12 @@ struct Trial {
 }
 
 impl Trial {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, is_firewalled: bool) -> Self {
         let fabric =
             if seed.is_multiple_of(2) { Fabric::new().with_border() } else { Fabric::new() };
         let fabric =
             if seed % 5 == 4 { fabric.with_bridge() } else { fabric.with_vip().with_tunnels() };
+        let fabric = if is_firewalled { fabric.with_firewall() } else { fabric };
         let headers = PREFIXES.iter().chain(&OTHERS).flat_map(|it| {
             let dst: Prefix = it.parse().unwrap();
             PORTS.map(|dport| Header { dport, ..Header::to(VrfId(0), dst.family(), dst.bits()) })
@@ -130,13 +159,13 @@ impl Trial {
                 json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[1]}});
             own.scene.world.declare(&intent);
         }
-        own.follow(&[]);
+        own.follow(&Step::default());
         own
     }
 
-    fn follow(&mut self, expects: &[Expect]) {
+    fn follow(&mut self, step: &Step) {
         let oracle = &self.scene.world.oracle;
-        self.stories.iter_mut().for_each(|(header, it)| it.follow(header, oracle, expects));
+        self.stories.iter_mut().for_each(|(header, it)| it.follow(header, oracle, step));
     }
 
     fn harm(&mut self) -> Step {
@@ -199,7 +228,7 @@ impl Trial {
                 let matching = expect(Kind::BlackHole, dst).matching;
                 let own = self.stories.iter_mut().filter(|it| matching.holds(it.0));
                 for (_, story) in own.filter(|_| PREFIXES.contains(&dst)) {
-                    story.owed = story.owed.min(Due::Either);
+                    (story.owed, story.is_fenced) = (story.owed.min(Due::Either), false);
                 }
             }
             _ => {
@@ -213,7 +242,7 @@ impl Trial {
                 let (ops, meant) =
                     (Vec::from_iter(step.ops()), expects.first().map(super::alerts::brief));
                 println!("{position}: {ops:?} {:?} {meant:?}: {}", step.edits, judgement.outcome());
-                self.follow(&expects);
+                self.follow(&step);
             }
         }
     }
@@ -259,7 +288,12 @@ impl Trial {
                 if all.contains_key(&Due::No)
                     || is_grave(alert) && all.keys().all(|it| *it < Due::Either)
                 {
-                    return Err(format!("a needless page, of {all:?}: {alert}"));
+                    let own = self
+                        .stories
+                        .iter()
+                        .filter(|it| all.values().any(|own| own.holds(it.0.family, it.0.dst)));
+                    let own = Vec::from_iter(own.map(|it| it.1));
+                    return Err(format!("a needless page, of {all:?}: {alert} {own:?}"));
                 }
             }
         }
@@ -272,8 +306,8 @@ fn named(alert: &Value) -> BTreeSet<Prefix> {
     words.filter_map(|it| it.parse().ok()).collect()
 }
 
-fn check(seed: u64) -> Result<[usize; 2], String> {
-    let (mut trial, mut counts) = (Trial::new(seed), [0; 2]);
+fn check(seed: u64, is_firewalled: bool) -> Result<[usize; 2], String> {
+    let (mut trial, mut counts) = (Trial::new(seed, is_firewalled), [0; 2]);
     let chance = [1.0, 0.5, 0.2][seed as usize / 30 % 3];
     for _ in 0..24 {
         trial.happen();
@@ -287,11 +321,10 @@ fn check(seed: u64) -> Result<[usize; 2], String> {
     Ok(counts)
 }
 
-#[test]
-fn every_unexpected_outage_pages_and_nothing_else_does() {
+fn check_all(is_firewalled: bool) {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let seeds = number("HOPCHECK_FIRST_SEED", 0)..number("HOPCHECK_SEEDS", 90);
-    let results = Vec::from_iter(seeds.map(check));
+    let results = Vec::from_iter(seeds.map(|it| check(it, is_firewalled)));
     let wrong = Vec::from_iter(results.iter().filter_map(|it| it.clone().err()));
     assert!(wrong.is_empty(), "{} histories are wrong:\n{}", wrong.len(), wrong.join("\n"));
     let [due, meant] = [0, 1].map(|at| results.iter().flatten().map(|it| it[at]).sum::<usize>());
@@ -299,15 +332,32 @@ fn every_unexpected_outage_pages_and_nothing_else_does() {
 }
 
 #[test]
-#[should_panic(expected = "a needless page")]
-fn known_issue_an_expected_break_for_one_port_is_silent_after_three_overlapping_outages() {
-    check(147).unwrap();
+fn every_unexpected_outage_pages_and_nothing_else_does() {
+    check_all(false);
 }
 
 #[test]
-#[should_panic(expected = "is silent")]
-fn known_issue_a_translated_address_pages_beside_overlapping_faults() {
+fn so_it_is_beside_a_rack_that_admits_only_its_uplinks() {
+    check_all(true);
+}
+
+#[test]
+fn an_expected_break_for_one_port_is_silent_after_three_overlapping_outages() {
+    for seed in [147, 324] {
+        check(seed, false).unwrap();
+    }
+}
+
+#[test]
+fn a_translated_address_pages_beside_overlapping_faults() {
     for seed in [566, 696, 877, 955] {
-        check(seed).unwrap();
+        check(seed, false).unwrap();
+    }
+}
+
+#[test]
+fn but_only_warns_once_its_dead_end_is_gone_if_it_was_retired() {
+    for seed in [427, 991] {
+        check(seed, false).unwrap();
     }
 }

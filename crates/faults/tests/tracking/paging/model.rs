@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{
-    Action, End, Expect, Header, Kind, Match, Network, Op, Port, Position, Prefix, Row, Step,
+    Action, End, Expect, Header, Kind, Match, Name, Network, Op, Port, Position, Prefix, Row, Step,
     SwitchId, Tables, VrfId,
 };
 use hopcheck_oracle::{Finding, Oracle, Site};
@@ -30,6 +30,8 @@ struct Facts {
     meant: BTreeSet<Cause>,
     /// Those of them that took over while nothing delivered it.
     provisional: BTreeSet<Cause>,
+    /// For those that a shut left or that took over from such, the ports. They end when those are live.
+    shuts: BTreeMap<Cause, BTreeSet<(SwitchId, Name)>>,
     shared: Vec<Shared>,
     /// The entries' losses that nobody expected.
     strays: BTreeSet<Finding>,
@@ -74,6 +76,10 @@ impl Model {
         self.now.oracle.apply(step);
         step.ops().for_each(|(switch, op)| self.now.tables[switch.index()].apply(op));
         for (header, facts) in &mut self.facts {
+            let Facts { shuts, meant, shared, .. } = facts;
+            shuts.retain(|own, _| {
+                meant.contains(own) || shared.iter().any(|it| it.cause.as_ref() == Some(own))
+            });
             facts.follow_debt(header, (position, step), [&before, &self.now]);
             if facts.meant.is_empty() && facts.shared.is_empty() {
                 facts.strays = before.entry_losses(header);
@@ -118,6 +124,14 @@ impl Model {
     /// A missing route that counts for nothing is no longer anyone's intent.
     pub fn note_sweep(&mut self) {
         for (header, facts) in &mut self.facts {
+            let is_over = |ports: &BTreeSet<_>| {
+                !ports.is_empty() && ports.iter().all(|it| self.now.is_live(it))
+            };
+            for (cause, _) in facts.shuts.extract_if(.., |_, ports| is_over(ports)) {
+                facts.meant.remove(&cause);
+                facts.provisional.remove(&cause);
+                facts.shared.retain(|it| it.cause.as_ref() != Some(&cause));
+            }
             let counted = self.now.causes(header, facts.is_due(header, &self.now));
             let lasts = |it: &Cause| !it.1.ends_with("has no route") || counted.contains(it);
             facts.meant.retain(lasts);
@@ -237,7 +251,7 @@ impl Facts {
         self.strays = &self.strays & &new.entry_losses(header);
         if expecting(step, Kind::BlackHole, header).next().is_some() {
             self.strays.clear();
-        } else if old.is_delivered(header) || new.is_delivered(header) {
+        } else {
             self.strays.extend(&new.entry_losses(header) - &old.entry_losses(header));
         }
         let meant = self.meant.clone();
@@ -265,6 +279,7 @@ impl Facts {
         };
         let [old, new] = cuts.map(|cut| of_kind(cut, true));
         let [was_listed, is_listed] = cuts.map(|cut| of_kind(cut, cut.is_delivered(header)));
+        let counted = if self.owed().is_some() { &old } else { &was_listed };
         let is_worse =
             cuts[0].oracle.new_findings_of(step, header).iter().any(|it| it.kind == kind);
         let begun = &new - &old;
@@ -282,6 +297,16 @@ impl Facts {
             it.mistakes.extend(added.iter().filter(|_| !is_expected).cloned());
         }
         if is_expected {
+            let shut = BTreeSet::from_iter(step.ops().filter_map(|(switch, op)| match op {
+                Op::SetPort { port, up: false } if !port.starts_with('h') => {
+                    Some((switch, port.clone()))
+                }
+                _ => None,
+            }));
+            for cause in &begun {
+                let own = shut.iter().filter(|_| cause.1.ends_with("has no live port"));
+                self.shuts.insert(cause.clone(), own.cloned().collect());
+            }
             let steps = BTreeSet::from_iter(
                 had.iter().filter(|it| it.row == Row::On && has.contains(it)).cloned(),
             );
@@ -299,7 +324,10 @@ impl Facts {
             for cause in self.meant.extract_if(.., |it| it.0 == kind && is_joined(it)) {
                 self.shared.push(Shared { kind, cause: Some(cause), mistakes: added.clone() });
             }
-        } else if !is_worse && !was_listed.is_empty() && was_listed.is_subset(&self.meant) {
+        } else if !counted.is_empty() && counted.is_subset(&self.meant) {
+            let shut = counted.iter().filter_map(|it| self.shuts.get(it)).flatten();
+            let shut = BTreeSet::from_iter(shut.cloned());
+            self.shuts.extend((&begun & &is_listed).into_iter().map(|it| (it, shut.clone())));
             self.meant.extend(&begun & &is_listed);
             if kind == Kind::BlackHole && !cuts[1].is_delivered(header) {
                 self.provisional.extend(&begun & &is_listed);
@@ -333,6 +361,12 @@ impl Cut {
         };
         let up = names.into_iter().flat_map(|it| it.iter()).filter(|it| !tables.down.contains(*it));
         up.filter_map(|it| self.network().switch(switch).ports.get(it)).collect()
+    }
+
+    fn is_live(&self, (switch, port): &(SwitchId, Name)) -> bool {
+        let is_up = |switch: &SwitchId, port| !self.tables[switch.index()].down.contains(port);
+        matches!(self.network().switch(*switch).ports.get(port),
+            Some(Port::Link { peer, peer_port }) if is_up(switch, port) && is_up(peer, peer_port))
     }
 
     fn claimers(&self, header: &Header) -> Vec<SwitchId> {

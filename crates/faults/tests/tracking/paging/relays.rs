@@ -21,7 +21,8 @@ fn a_rack_that_is_retired_is_so_in_a_vrf_that_leaks_to_it() {
         leaking(AGGREGATE, &LEAVES).play(|play| {
             play.scene.leader.cuts = cuts.clone();
             play.change("leaf1", port("h1", false));
-            SPINES.iter().for_each(|it| _ = play.change(it, [unroute(RACKS[0])]));
+            let others = SPINES.iter().chain(&LEAVES[1..]);
+            others.for_each(|it| _ = play.change(it, [unroute(RACKS[0])]));
             play.assert_pages(RACKS[0]);
             play.mean("leaf1", [unroute(RACKS[0])], expect(Kind::BlackHole, RACKS[0]));
             play.assert_silent();
