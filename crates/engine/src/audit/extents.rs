@@ -8,7 +8,9 @@ use std::iter::zip;
 use std::ops::RangeInclusive;
 
 use hopcheck_core::{Causes, Listing};
-use hopcheck_model::{Fault, Key, KeyRange, Kind, Match, Network, Prefix, Scope, Step, SwitchId};
+use hopcheck_model::{
+    Fault, Key, KeyRange, Kind, Match, Name, Network, Prefix, Scope, Step, SwitchId,
+};
 
 use super::{Standing, search};
 use crate::Engine;
@@ -64,6 +66,24 @@ impl Engine {
                     let own = causes.find(|(it, _)| it.describe(plane.network()) == fault.cause);
                     Some(own.map_or(Set::ALL, |(_, set)| !set))
                 }
+            })
+        })
+    }
+
+    /// Whether all the headers of each class in a part of the scope that break an intent do so with the
+    /// same findings. False if that is too complex.
+    pub fn break_alike(&mut self, intent: &Name, part: &Scope) -> bool {
+        self.auditing(part, |plane, walker| {
+            let areas = clip(plane, Area::of(plane, &Match::ANY).collect());
+            areas.into_iter().flat_map(|it| it.classes(plane)).all(|class| {
+                let is_alike = walker.within_limits(plane, |walker| {
+                    let found =
+                        Breaches::of(&class, intent, &[]).map(|it| it.on(walker, Side::After));
+                    let mut sets = Vec::from_iter(found.into_iter().flatten().map(|(_, set)| set));
+                    sets.retain(|it| !it.is_empty());
+                    Some(sets.iter().all(|it| *it == sets[0]))
+                });
+                is_alike == Some(true)
             })
         })
     }

@@ -759,12 +759,15 @@ impl Replay {
         let has_several = faults.iter().filter(|it| it.witness.kind == Kind::BlackHole).count() > 1;
         let senders = has_several
             .then(|| self.engine.senders_by_cause(header, MOST_CAUSES).unwrap_or_default());
-        Some(Arc::new(Sight { faults, listed, findings, senders, is_delivered, network }))
+        let intents = faults.iter().filter_map(|it| it.witness.intent.clone());
+        let alike =
+            intents.filter(|it| self.engine.break_alike(it, &host_of(header).into())).collect();
+        Some(Arc::new(Sight { faults, listed, findings, senders, is_delivered, alike, network }))
     }
 }
 
 /// A header of a set with the first destination of a range, unless its mask has gaps there.
-fn header_in(set: &Headers, range: KeyRange) -> Option<Header> {
+pub(super) fn header_in(set: &Headers, range: KeyRange) -> Option<Header> {
     let ((vrf, first), mut parts) = (prefixes(range).next()?, vec![set.matching]);
     for _ in 0..MOST_TRIES {
         let part @ Match { src, proto, sport, dport, dscp, .. } = parts.pop()?;

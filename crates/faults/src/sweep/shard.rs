@@ -8,7 +8,7 @@ use hopcheck_model::{
     Scope, SwitchId, VrfId,
 };
 
-use super::acceptance::{Acceptances, Expectation, corners};
+use super::acceptance::{Acceptances, Expectation, corners, header_in};
 use super::audits::{self, Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
 use super::debts::{Accepted, Debts, Demand, Headers, Owed, Shut, fields_of, tidy};
@@ -26,8 +26,9 @@ use crate::moments::moment_of;
 /// An audit has one witness for each root cause. If that was expected, the next audit shows
 /// another. Whatever is left after so many counts as unexpected.
 const MOST_AUDITS: usize = 6;
-/// So many of the newest witnesses of filters are tried on as many rewritten destinations.
-const MOST_TRANSLATED: usize = 8;
+/// So many headers are followed for what a step lost everywhere. So many of the newest witnesses of
+/// filters are tried on as many rewritten destinations.
+const MOST_DERIVED: usize = 8;
 
 /// What the steps since the last sweep have done.
 #[derive(Default)]
@@ -283,6 +284,7 @@ impl Past {
             past.nominations.note((position, step), &moves, is_harmful, occasion.network);
             past.harmed.extend(is_harmful.then(|| moves.destinations(occasion.network)));
             sweep.verdicts.shown_at(position).for_each(|it| past.note_witness(it, &moves));
+            past.note_losses(position, occasion.said);
             let is_broad = past.note_footprint(step.footprint());
             past.note_expects(position, &occasion, (&moves, is_broad), &scope);
             unseen::follow(&mut past.unseen, (position, step), occasion.network);
@@ -325,6 +327,19 @@ impl Past {
         self.witnesses.extend(all);
     }
 
+    /// The header that speaks for a class may be one that a firewall never let in.
+    fn note_losses(&mut self, position: Position, said: &Said) {
+        let narrow = said.lost.found.iter().filter(|it| *it.0 != Match::ANY);
+        let headers = narrow.flat_map(|(&fields, within)| {
+            let own =
+                move |&range: &KeyRange| header_in(&Headers::new(fields, range.into()), range);
+            within.ranges().iter().filter_map(own)
+        });
+        let shown =
+            headers.take(MOST_DERIVED).map(|header| Witnessed { position, header, lost: None });
+        self.witnesses.extend(shown);
+    }
+
     /// A filter may also have harmed what is translated to its destinations, where a fault is expected.
     fn translate_witnesses(&mut self, claims: &Claims, accepted: &[Accepted]) {
         if self.filtered.is_empty() {
@@ -333,8 +348,8 @@ impl Past {
         let expected = self.expectations.iter().flat_map(|it| &it.moved).map(|it| &it.within);
         let meant = union(accepted.iter().map(|it| &it.headers.within).chain(expected));
         let own = claims.rewriting.iter().filter_map(|&it| meant.within(it).next());
-        let own = Vec::from_iter(own.map(|it| it.first).take(MOST_TRANSLATED));
-        let translated = self.filtered.iter().rev().take(MOST_TRANSLATED).flat_map(|it| {
+        let own = Vec::from_iter(own.map(|it| it.first).take(MOST_DERIVED));
+        let translated = self.filtered.iter().rev().take(MOST_DERIVED).flat_map(|it| {
             own.iter().filter(|own| own.family == it.header.family).map(
                 |&Key { vrf, dst, .. }| Witnessed {
                     header: Header { vrf, dst, ..it.header },

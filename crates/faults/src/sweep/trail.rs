@@ -17,6 +17,7 @@ use hopcheck_oracle::{Finding, Site};
 
 use super::acceptance::Expectation;
 use super::debts::{Headers, Overlap, Shut, fields_of};
+use super::ranges::host_of;
 
 /// One header on its way through the steps.
 pub(super) struct Trail {
@@ -66,6 +67,8 @@ pub(super) struct Sight {
     /// If it has several black holes, the switches whose entries have a path to each.
     pub senders: Option<BTreeMap<String, BTreeSet<SwitchId>>>,
     pub is_delivered: bool,
+    /// Its broken intents that no other header of its destination breaks in another way.
+    pub alike: BTreeSet<Name>,
     pub network: Arc<Network>,
 }
 
@@ -238,6 +241,14 @@ impl Trail {
                     }
                     self.meant.insert(cause, own);
                 }
+            }
+            // An intent has one root cause, however it is broken. What the step adds is meant once the rest is gone.
+            let is_unmeant = !self.meant.contains_key(&faults[0].cause)
+                && self.suspended.iter().all(|it| it.0.topic() != topic);
+            if is_worse && is_unmeant && intent.is_some_and(|it| before.alike.contains(it)) {
+                let all = meant.all.to(host_of(&self.header).into()).into();
+                let older = before.digests(before.findings_of(topic));
+                self.suspended.push((overlap(None, older), Meant { all, ..meant.clone() }));
             }
             // An entry has no route for an unused address, which is no fault until it is sent there.
             let bared = after.listed.iter().filter(|it| {

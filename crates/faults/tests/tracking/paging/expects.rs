@@ -28,6 +28,24 @@ fn each_port_that_a_mistake_denies_pages_beside_an_expected_break() {
 }
 
 #[test]
+fn an_expected_break_is_silent_once_an_older_one_is_mended_for_all_ports() {
+    for has_another in [false, true] {
+        Fabric::new().play(|play| {
+            let intent =
+                json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[0]}});
+            play.scene.world.declare(&intent);
+            play.change("leaf3", [route(RACKS[0], "deny".into())]);
+            let other = filter("f", json!({"dst": RACKS[0], "dport": 443}), "deny".into());
+            play.change("spine1", Vec::from_iter(has_another.then_some(other)));
+            play.mean("leaf2", [route(RACKS[0], "deny".into())], expect(Kind::Intent, RACKS[0]));
+            play.assert_pages(RACKS[0]);
+            play.change("leaf3", [up(RACKS[0])]);
+            assert_eq!(play.pages_for(RACKS[0]).is_empty(), !has_another);
+        });
+    }
+}
+
+#[test]
 fn traffic_that_comes_to_an_expected_null_route_by_way_of_another_fault_pages() {
     let fabric = Fabric::new().and("leaf2", via(RACKS[0], &["up1"]));
     let fabric =
