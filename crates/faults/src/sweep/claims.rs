@@ -144,11 +144,27 @@ pub(super) struct Claims {
     pub unmodelled: BTreeMap<SwitchId, Scope>,
     /// The destinations of all rules that rewrite.
     pub rewritten: Scope,
+    /// The same for each rule by itself.
+    pub rewriting: BTreeSet<KeyRange>,
     /// The matches of all filters that divert.
     pub diverting: BTreeSet<Match>,
     /// Where the destinations of any of these rules begin, and the keys after their ends.
     pub cuts: BTreeSet<Key>,
     pub local: LocalPrefixes,
+    down: BTreeSet<(SwitchId, Name)>,
+}
+
+impl Claims {
+    /// Whether a port has a link, and both its ends are up.
+    pub fn is_live(&self, (switch, port): &(Name, Name), network: &Network) -> bool {
+        let Some(switch) = network.switch_id(switch) else { return false };
+        let Some(Port::Link { peer, peer_port }) = network.switch(switch).ports.get(port) else {
+            return false;
+        };
+        [(switch, port.clone()), (*peer, peer_port.clone())]
+            .iter()
+            .all(|it| !self.down.contains(it))
+    }
 }
 
 /// Works [`Claims`] out from a stream of rules, and keeps no route.
@@ -222,6 +238,7 @@ impl ClaimsReader {
             longest.finish(|part, it| parts.add(part, it));
             let Parts { claimed, relayed, unmodelled, denied } = parts;
             all_denied.extend(denied);
+            claims.down.extend(tables.down.iter().map(|port| (id, port.clone())));
             claims.unmodelled.insert(id, unmodelled.into_iter().collect());
             let view = View { network: &network, id, tables: &tables };
             let filters = tables.filters.values();
@@ -249,9 +266,10 @@ impl ClaimsReader {
         let ranges = diverted.flat_map(|it| it.ranges().to_vec()).chain(rewritten.iter().copied());
         claims.cuts = ranges.flat_map(|it| [Some(it.first), it.last.next()]).flatten().collect();
         let fragile = intersection(&fragile.into_iter().collect(), &scope);
-        let rewritten = intersection(&rewritten.into_iter().collect(), &scope);
+        let (rewriting, rewritten) =
+            (rewritten.clone(), intersection(&rewritten.into_iter().collect(), &scope));
         let [diverted, denied] = [all_diverted, all_denied].map(Scope::from_iter);
-        Claims { fragile, diverted, denied, rewritten, local, ..claims }
+        Claims { fragile, diverted, denied, rewritten, rewriting, local, ..claims }
     }
 }
 
