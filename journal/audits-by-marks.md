@@ -50,7 +50,7 @@ A new check holds lists and counts against the checker, for whole audits and for
 | Stop early, and always set a count | Not built. A one-host fault would claim to have more |
 | Seek a cause until it has 33 prefixes, or has been shown absent elsewhere | **Chosen.** An item is a class, or a filter's prefix in one, and says that some header in it has the fault |
 
-Counts go on class by class for 2 million steps of an audit's work. After that they are estimated from where the cause's rule acts, and nothing holds that estimate to the truth.
+Counts go on class by class for 2 million steps of an audit's work. After that they are [an upper bound](bugs/fault-counts-too-few-prefixes.md).
 The walk now fills the same list as the core. The core also decides which losses a local prefix excuses, so no class is walked for that.
 
 ## A bad day

@@ -77,7 +77,7 @@ The random test has no rewrites and no intents. An alarm still takes a header fo
 
 ## What is assumed
 
-- **An `expect` of a black hole covers the loss of a delivery.** Strictly, a blind switch could also have a loop of its own, and the withdrawal would leave an entry with only that: a new `loop` finding. To demand a `loop` expectation for every withdrawal would teach users to hide real loops.
+- **An `expect` of a black hole covered the loss of a delivery,** although a blind switch could have a loop of its own. [It no longer does](bugs/expected-black-hole-covers-a-loop.md).
 - **An `expect` speaks of a packet as it comes to the change, and a blind switch doesn't translate an intent's addresses.** Otherwise no narrow `expect` would ever count, and any change would bear on any intent.
 
 The walk from all entries wasn't timed at full size. It runs only for a class whose ends differ and that no blind link leads to.

@@ -7,5 +7,5 @@
 - **Test.** `compare/tests/large_graphs.rs`, and `a_null_route_for_a_header_that_is_too_complex…` in `cli/too_complex.rs`.
 - **Tried first.** Giving the turn at each ECMP set to the first packet from any start. A transit switch's own packets took it, and their losses don't count. A sample's `cuts off` was false too, so verdicts don't claim that row.
 - **Cost.** One more small graph for such a class. Its alert goes on after the repair, until the class can be audited in full or the fault is waived.
-- **Left.** A sample follows one header. [Intents](intent-in-a-large-graph.md) are sampled too. A fault that only a particular combination of rewrites meets is still missed: to find it is as hard as satisfiability.
+- **Left.** A sample follows one header. [Intents](intent-in-a-large-graph.md) are sampled too. A fault that only a particular combination of rewrites meets [can still be missed](fault-behind-one-combination-of-rewrites.md).
   The audit says that it is incomplete, but that pages nobody. The last test of `large_graphs.rs` is expected to fail.

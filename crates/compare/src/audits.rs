@@ -87,7 +87,7 @@ impl TrueCauses {
         self.keys.len()
     }
 
-    /// Counts are held to the truth only if they `are_exact`. Otherwise they need only pass the list.
+    /// Counts are held to the truth only if they `are_exact`. Otherwise they may be too high.
     pub fn check(
         &self,
         question: &AuditQuestion,
@@ -129,7 +129,10 @@ impl TrueCauses {
                 Err(format!("it stands for {} too", Prefix::host(key.family, key.dst)))
             }
             (Some(count), _) if count <= listed.len() => Err("that is no more".into()),
-            (Some(count), _) if is_exact && count != classes.len().max(listed.len() + 1) => {
+            (Some(count), _)
+                if count < classes.len()
+                    || is_exact && count > classes.len().max(listed.len() + 1) =>
+            {
                 Err(format!("it stands for {}", classes.len()))
             }
             _ => Ok(()),

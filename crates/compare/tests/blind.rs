@@ -74,15 +74,11 @@ impl Unseen<'_> {
     }
 }
 
-/// An `expect` speaks of a packet as it comes to the change, which a rewrite would blur. And one of a
-/// black hole covers the loss of a delivery, although that may leave a blind switch's own loop alone.
+/// An `expect` speaks of a packet as it comes to the change, which a rewrite would blur.
 fn with_expects(step: &Step, has_rewrites: bool) -> Step {
     let mut step = step.clone();
     for change in &mut step.changes {
         change.expect.retain(|it| !has_rewrites || it.matching == Match::ANY);
-        let losses = change.expect.iter().filter(|it| it.kind == Kind::BlackHole);
-        let loops = Vec::from_iter(losses.map(|it| Expect { kind: Kind::Loop, ..it.clone() }));
-        change.expect.extend(loops);
     }
     step
 }
@@ -172,6 +168,47 @@ fn in_fabrics_that_work() {
 #[test]
 fn with_tunnels_and_other_rewrites() {
     check(150, Features { only_rewrites: true, ..Features::default() }, 0.2);
+}
+
+/// `x` withdraws a prefix, and expects these kinds. `e` sends it both there and to `spine`. `rack` sends it
+/// to `x`, and nothing sends it to `rack`. The other operations are `k`'s, which `rack` has a link to.
+fn withdrawal_passes(kinds: &[Kind], blind: &[&str], ops: &str) -> bool {
+    let route = |switch, action| {
+        let op = format!(r#"{{"op":"set_route","dst":"10.0.0.0/8","action":{action}}}"#);
+        format!(r#"base {{"switch":"{switch}","ops":[{op}]}}"#)
+    };
+    let lines = [
+        r#"network {"switches":[{"name":"e"},{"name":"rack"},{"name":"spine","transit":true},
+        {"name":"x","transit":true},{"name":"k","transit":true}],"links":[["e","x","x","e"],
+        ["e","spine","spine","e"],["rack","x","x","rack"],["rack","k","k","rack"],["k","o","k","i"]]}"#
+            .replace('\n', ""),
+        route("e", r#"{"ports":["x","spine"]}"#),
+        route("rack", r#"{"ports":["x"]}"#),
+        route("spine", r#""deliver""#),
+        route("x", r#""deliver""#),
+        format!(r#"base {{"switch":"k","ops":[{ops}]}}"#),
+        "turn Judge".into(),
+        route("x", r#""discard""#).replace("base {", r#"change {"seq":1,"#),
+    ];
+    let case: Case = lines.join("\n").parse().unwrap();
+    let mut step = case.turns[0].step.clone();
+    let expect = |&kind| Expect { kind, matching: Match::ANY, intent: None };
+    step.changes[0].expect = kinds.iter().map(expect).collect();
+    let blind = Vec::from_iter(blind.iter().map(|it| case.network.switch_id(it).unwrap()));
+    Shards::new("whole", &case, Settings::default(), &[]).passes_beside(&step, &blind)
+}
+
+#[test]
+fn an_expected_black_hole_covers_no_loop_that_a_blind_switch_may_lead_to() {
+    let (loss, both) = ([Kind::BlackHole], [Kind::BlackHole, Kind::Loop]);
+    let round = r#"{"op":"set_route","dst":"10.0.0.0/8","action":{"ports":["o"]}}"#;
+    for (blind, ops) in [(&["spine"][..], ""), (&["rack"], round), (&["rack", "k"], "")] {
+        assert!(withdrawal_passes(&loss, &[], ops));
+        assert!(!withdrawal_passes(&loss, blind, ops), "{blind:?}");
+        assert!(withdrawal_passes(&both, blind, ops), "{blind:?}");
+    }
+    // Whatever the rack does, nothing can go round.
+    assert!(withdrawal_passes(&loss, &["rack"], ""));
 }
 
 /// Each alarm that is called sure beside a blind switch, and whether it stands if that delivers everything.

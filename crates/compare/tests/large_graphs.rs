@@ -163,14 +163,40 @@ fn many_vrfs_with_such_a_graph_leave_work_for_the_audit_of_the_last() {
     assert_eq!(maze.causes(), ["m1 has no route"]);
 }
 
-/// It takes the third way out of each of three switches.
+fn odd(id: &str, fields: Value, action: Value) -> Value {
+    let mut op = json!({"op": "set_filter", "id": id, "priority": 2, "match": fields});
+    (op["action"], op["match"]["dst"]) = (action, json!(HOST));
+    op
+}
+
+#[test]
+fn nor_a_fault_that_only_one_combination_of_rewrites_meets() {
+    for number in 0..64 {
+        let [sport, dport, dscp] = [1, 4, 16].map(|it| 1 + number / it % 4);
+        let mut maze = Maze::new(1, Settings::default());
+        maze.apply("m0", vec![route(HOST, out(&WAYS))]);
+        let fields = json!({"sport": sport, "dport": dport, "dscp": dscp, "src": "9.9.0.0/16"});
+        maze.apply("m4", vec![odd("odd", fields, json!("discard"))]);
+        assert_eq!(maze.causes(), ["m4 has a filter that discards"], "{number}");
+    }
+}
+
+/// Such filters can pose any problem of constraints among the fields.
 #[test]
 #[should_panic = "left: []"]
-fn known_issue_nor_a_fault_that_only_one_combination_of_rewrites_meets() {
+fn known_issue_nor_one_that_only_a_packet_which_misses_several_filters_meets() {
     let mut maze = Maze::new(1, Settings::default());
     maze.apply("m0", vec![route(HOST, out(&WAYS))]);
-    let discards = json!({"op": "set_filter", "id": "odd", "priority": 2, "action": "discard",
-        "match": {"dst": HOST, "sport": 3, "dport": 3, "dscp": 3}});
-    maze.apply("m4", vec![discards]);
+    let fields = ["sport", "dport", "dscp"].into_iter().flat_map(|it| [(it, 1), (it, 2), (it, 4)]);
+    let others = fields.flat_map(|(field, value)| {
+        WAYS.into_iter().zip(1..).map(move |(way, proto)| {
+            let id = format!("{field} {value} by {way}");
+            let mut op = odd(&id, json!({field: value}), json!({"set": {"proto": proto}}));
+            op["ports"] = json!([format!("from {way}")]);
+            op
+        })
+    });
+    let rest = odd("the rest", json!({}), json!("discard"));
+    maze.apply("m4", others.chain([rest]).collect());
     assert_eq!(maze.causes(), ["m4 has a filter that discards"]);
 }

@@ -247,3 +247,43 @@ fn the_search_for_a_finding_that_is_surely_new_has_a_limit() {
     let limited = judge_with(Settings { visits_in_doubt: 1000, ..Settings::default() });
     assert_eq!((limited.kinds(), limited.doubt), (vec![], Some(Reason::Unmodelled)));
 }
+
+/// A verdict that is near no limit is given before it is stored, so a new replica may have to give it again.
+#[test]
+#[should_panic = "left: Some(TooComplex)"]
+fn known_issue_a_step_that_one_replica_clears_is_not_too_complex_for_a_rebuilt_one() {
+    let mut settings = Settings { search_limit: 1_000_000, ..Settings::default() };
+    settings.proof.iter_mut().for_each(|it| it.comparison = 1);
+    // Each entry ties a bit of `dst` to a bit of `src`. In halves, the list means the same.
+    let list = |halves: &[(u128, u128)]| {
+        let entry = |bit: u32, half: usize, (top, mask): (u128, u128)| {
+            let address = |top: u128, mask: u128| {
+                Some(Masked::new(Family::V6, top << 127 | 1 << bit, mask << 127 | 1 << bit))
+            };
+            let matching = Match { dst: address(0, 0), src: address(top, mask), ..Match::ANY };
+            let action = if bit % 2 == 0 { Action::Deny } else { Action::Permit };
+            let (id, stage, priority) = (format!("{bit}-{half}").into(), Stage::In, bit.into());
+            Op::SetFilter(Filter { id, stage, priority, ports: None, matching, action }.into())
+        };
+        let own = |bit| halves.iter().enumerate().map(move |it| entry(bit, it.0, *it.1));
+        Vec::from_iter((0..64).flat_map(own))
+    };
+    let (whole, halved) = (list(&[(0, 0)]), list(&[(0, 1), (1, 1)]));
+    let everything = |action| route(Prefix::all(Family::V6), action);
+    let loaded_with = |right: &[Op]| {
+        let network = diamond(Scope::everything()).network().clone();
+        let mut engine = Engine::with_settings(network, Scope::everything(), settings);
+        engine.load(SOURCE, &[everything(ports(&["left"]))]);
+        engine.load(LEFT, &[&whole[..], &[everything(ports(&["on"]))]].concat());
+        engine.load(RIGHT, &[right, &[everything(ports(&["on"]))]].concat());
+        engine.load(SINK, &[everything(Action::Deliver)]);
+        engine.finish_load();
+        engine
+    };
+    let (mut lived, mut rebuilt) = (loaded_with(&whole), loaded_with(&halved));
+    lived.apply(&step(RIGHT, halved.clone()));
+    let spread = step(SOURCE, vec![everything(ports(&["left", "right"]))]);
+    let given = lived.begin(&spread, Default::default()).finish().judgement;
+    assert!(given.is_safe() && !given.was_near_a_limit, "{given:?}");
+    assert_eq!(rebuilt.judge(&spread).doubt, None);
+}

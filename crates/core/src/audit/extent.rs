@@ -1,11 +1,11 @@
 //! Classes, and how many of them a cause affects.
 
-use hopcheck_model::{End, SwitchId};
+use std::collections::BTreeMap;
+
+use hopcheck_model::SwitchId;
 use hopcheck_tables::{Dest, LayerId, Tables};
 
-use super::cause::{Cause, Denier};
-
-/// Of a longer cycle, only this many switches are looked at.
+/// For one cause, only so many switches' routes are looked at.
 const MOST_SWITCHES: usize = 4;
 
 /// The proof keeps some layers that no switch has a route for. Those are none.
@@ -23,58 +23,51 @@ pub(super) fn has_longer_routes(tables: &Tables, dest: Dest) -> bool {
     tables.layers.inside(dest).any(|(_, id)| is_class(tables, id))
 }
 
-/// The classes in which it was `found`, and those in which it wasn't sought although its rules act.
-pub(super) fn estimate(
-    tables: &Tables,
-    cause: &Cause,
-    found: impl Iterator<Item = Dest>,
-    mut unsought: Vec<Dest>,
-) -> u64 {
-    let estimated = classes_within(tables, cause, &unsought);
-    unsought.sort_unstable();
-    unsought.dedup_by(|inner, outer| outer.contains(*inner));
-    let is_estimated = |class: &Dest| {
-        let earlier = &unsought[..unsought.partition_point(|it| it <= class)];
-        earlier.last().is_some_and(|it| it.contains(*class))
-    };
-    let (inside, outside): (Vec<_>, Vec<_>) = found.partition(is_estimated);
-    estimated.max(inside.len() as u64) + outside.len() as u64
-}
+/// A prefix in which a cause wasn't sought, less the longer routes of a switch if it names one.
+pub type Unsought = (Dest, Option<SwitchId>);
 
-/// The classes within some prefixes, less those for which the cause's switches have longer routes.
-fn classes_within(tables: &Tables, cause: &Cause, within: &[Dest]) -> u64 {
+/// At least as many classes as a cause stands in: those in which it was `found`, and all that are `unsought`.
+pub(super) fn upper_bound(
+    tables: &Tables,
+    found: impl Iterator<Item = Dest>,
+    unsought: &[Unsought],
+) -> u64 {
     let layers = &tables.layers;
-    let size = |dest: Dest| {
-        let over = layers.over(dest);
-        let inner = layers.count_inside(dest, over, usize::MAX);
-        (inner + usize::from(inner == 0 || layers[over].dest == dest)) as u64
-    };
-    let mut all = Vec::from_iter(within.iter().map(|&dest| (dest, true)));
-    if within.iter().any(|&dest| size(dest) > 1) {
-        let routes = routing(cause).iter().take(MOST_SWITCHES).flat_map(|&it| tables.routes_of(it));
-        all.extend(routes.map(|(layer, _)| (layers[layer].dest, false)));
+    let size = |dest: Dest| 1 + layers.count_inside(dest, layers.over(dest), usize::MAX) as u64;
+    // Each of a few switches has a bit, which its prefixes set and its routes clear. The first bit is no switch's.
+    let (mut switches, mut borders) = (vec![None], BTreeMap::<Dest, Border>::new());
+    for &(dest, switch) in unsought {
+        if switches.len() <= MOST_SWITCHES && !switches.contains(&switch) && size(dest) > 1 {
+            switches.push(switch);
+        }
+        let place = switches.iter().position(|&it| it == switch).unwrap_or(0);
+        borders.entry(dest).or_default().sets |= 1 << place;
     }
-    all.sort_unstable_by_key(|&(dest, counts)| (dest, !counts));
-    all.dedup_by_key(|it| it.0);
-    let (mut around, mut count) = (Vec::<(Dest, bool)>::new(), 0u64);
-    for (dest, counts) in all {
+    for (place, switch) in switches.into_iter().enumerate() {
+        for (layer, _) in switch.into_iter().flat_map(|it| tables.routes_of(it)) {
+            borders.entry(layers[layer].dest).or_default().clears |= 1 << place;
+        }
+    }
+    found.for_each(|class| borders.entry(class).or_default().is_found = true);
+    let (mut around, mut count) = (Vec::<(Dest, u8)>::new(), 0);
+    for (dest, Border { sets, clears, is_found }) in borders {
         while around.pop_if(|it| !it.0.contains(dest)).is_some() {}
-        match (around.last().is_some_and(|it| it.1), counts) {
+        let outer = around.last().map_or(0, |it| it.1);
+        let own = outer & !clears | sets;
+        match (outer != 0, own != 0) {
             (false, true) => count += size(dest),
-            (true, false) => count = count.saturating_sub(size(dest)),
+            (true, false) => count -= size(dest),
             _ => {}
         }
-        around.push((dest, counts));
+        count += u64::from(is_found && own == 0);
+        around.push((dest, own));
     }
     count
 }
 
-/// The switches whose routes may make it.
-fn routing(cause: &Cause) -> &[SwitchId] {
-    match cause {
-        Cause::Cycle(switches) => switches,
-        Cause::Loss(_, End::Discard, None) | Cause::LeakedLoss(_) => &[],
-        Cause::Deny(_, Denier::InFilter) => &[],
-        Cause::Loss(switch, ..) | Cause::Deny(switch, _) => std::slice::from_ref(switch),
-    }
+#[derive(Default)]
+struct Border {
+    sets: u8,
+    clears: u8,
+    is_found: bool,
 }

@@ -2,15 +2,19 @@
 //!
 //! A fault's `addresses` hold every destination that has it, unless its `prefixes` says that there are
 //! more. Paging relies on that, so a cause is sought until its list is cut short.
+//!
+//! Its classes are then counted for a while. After that, each inquiry that is spared any work on its account
+//! counts in full. So a count is never too low.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hopcheck_model::{Fault, Header, Key, Violation};
 use hopcheck_tables::{Cube, Dest, Side, Tables};
 use smallvec::SmallVec;
 
 use super::cause::Cause;
-use super::extent::{class_over, estimate, has_longer_routes};
+use super::extent::{Unsought, class_over, has_longer_routes, upper_bound};
 
 /// The search tries so many of the latest witnesses first.
 const RECENT_WITNESSES: usize = 4;
@@ -20,7 +24,7 @@ const RECENT_WITNESSES: usize = 4;
 pub struct Listing {
     /// A fault lists at most this many of its prefixes.
     pub most_addresses: usize,
-    /// The others are counted one by one until the audit has done this much work, and then estimated.
+    /// The others are counted one by one until the audit has done this much work, and then bounded.
     pub counting_work: u64,
 }
 
@@ -43,6 +47,8 @@ pub struct Causes {
     /// How many prefixes have been noted for them all.
     noted: usize,
     recent: VecDeque<Cube>,
+    /// Those that the inquiry at hand has stopped seeking.
+    spared: RefCell<BTreeSet<Cause>>,
 }
 
 struct Found {
@@ -52,13 +58,14 @@ struct Found {
     parts: BTreeMap<Dest, SmallVec<[Dest; 1]>>,
     /// Whether it has ever had more parts than are listed.
     is_cut_short: bool,
-    /// Where its rules act and it wasn't sought, since it had enough.
-    unsought: Vec<Dest>,
+    /// Where it wasn't sought, since it had enough.
+    unsought: Vec<Unsought>,
 }
 
 impl Causes {
     pub fn new(listing: Listing) -> Self {
-        Self { found: BTreeMap::new(), listing, noted: 0, recent: VecDeque::new() }
+        let (found, recent, spared) = Default::default();
+        Self { found, listing, noted: 0, recent, spared }
     }
 
     pub(super) fn has_a_recent_witness_in(&self, cube: &Cube) -> bool {
@@ -76,6 +83,24 @@ impl Causes {
     /// Whether no more of its destinations are sought.
     pub fn has_enough_of(&self, cause: &Cause) -> bool {
         self.listing.counting_work == 0 && self.found.get(cause).is_some_and(|it| it.is_cut_short)
+    }
+
+    /// The same, for an inquiry. Whoever makes that must [take](Self::take_spared) these afterwards.
+    pub(super) fn spares(&self, cause: &Cause) -> bool {
+        let has_enough = self.has_enough_of(cause);
+        if has_enough && !self.spared.borrow().contains(cause) {
+            self.spared.borrow_mut().insert(cause.clone());
+        }
+        has_enough
+    }
+
+    pub fn take_spared(&mut self) -> BTreeSet<Cause> {
+        self.spared.take()
+    }
+
+    /// A cause that needs no witness any more leaves less to be sought, as a new one does.
+    pub(super) fn note_sighting(&mut self, cause: &Cause) {
+        self.noted += usize::from(self.has_enough_of(cause));
     }
 
     /// Whether it is known for a prefix, less that one's longer routes.
@@ -117,12 +142,11 @@ impl Causes {
         }
     }
 
-    /// Says whether it has enough of a cause. If so, it notes that the cause's rules act for a prefix.
-    pub fn passes_over(&mut self, cause: &Cause, dest: Dest) -> bool {
+    /// Says whether it has enough of a cause. If so, all of these classes count for it.
+    pub fn passes_over(&mut self, cause: &Cause, classes: Unsought) -> bool {
         let has_enough = self.has_enough_of(cause);
         if has_enough && let Some(Found { unsought, .. }) = self.found.get_mut(cause) {
-            unsought.extend(unsought.last().is_none_or(|it| !it.contains(dest)).then_some(dest));
-            self.noted += 1;
+            unsought.extend((unsought.last() != Some(&classes)).then_some(classes));
         }
         has_enough
     }
@@ -144,7 +168,7 @@ impl Causes {
                 witness.addresses.extend((!witness.addresses.contains(&words)).then_some(words));
             }
             let prefixes = is_cut_short.then(|| {
-                let count = estimate(tables, &cause, parts.into_keys(), unsought);
+                let count = upper_bound(tables, parts.into_keys(), &unsought);
                 count.max(witness.addresses.len() as u64 + 1)
             });
             Fault { prefixes, ..Fault::new(witness, cause.describe(tables.network(Side::After))) }

@@ -187,9 +187,9 @@ impl Surveyor<'_, '_> {
         let is_known = |dest| self.known.has(tables, cause, dest);
         let is_listed = match self.sought {
             Sought::Witnesses(causes) => !causes.contains(cause),
-            _ if self.known.has_enough_of(cause) || self.listed.contains(cause) => true,
-            _ if self.inquiry.seeks == Seeks::CausesOfTunnels => false,
             _ if self.inquiry.seeks == Seeks::MissingRoute && cause.end() != End::NoRoute => true,
+            _ if self.listed.contains(cause) || self.known.spares(cause) => true,
+            _ if self.inquiry.seeks == Seeks::CausesOfTunnels => false,
             Sought::OwnClass => is_known(packet.dest),
             Sought::AllClasses => {
                 let most = self.ground.fewest_broad;
@@ -215,7 +215,7 @@ impl Surveyor<'_, '_> {
 
     fn is_sought(&mut self, cause: &Cause) -> bool {
         if self.is_settled(cause) {
-            self.known.passes_over(cause, self.reach.graph.packet(PLAIN).dest);
+            self.known.note_sighting(cause);
             return false;
         }
         !(self.ground.excuses.is_some() && self.is_a_links_own(cause.end()))

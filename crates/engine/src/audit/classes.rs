@@ -1,15 +1,19 @@
 //! Audits class by class, with sets of headers. It takes what the core gives up on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_core::{Cause, Causes};
-use hopcheck_model::{Fault, Match};
+use hopcheck_model::{Fault, Match, Stage};
+use hopcheck_tables::{Probe, Shelf};
 
 use super::{Audit, Excuses, Standing, unfinished};
 use crate::area::Area;
 use crate::sets::Set;
 use crate::store::{Dest, Plane};
 use crate::walk::{Class, Walker};
+
+/// A class that has to be sampled gets a further sample for each of so many filters.
+const MOST_AIMS: usize = 64;
 
 pub(super) struct Auditor<'a> {
     pub plane: &'a Plane,
@@ -126,26 +130,50 @@ impl<'a> Auditor<'a> {
             return;
         }
         let is_hurried = self.plane.budget.is_half_spent();
-        if !is_hurried && self.one_header(class) {
+        if !is_hurried && self.one_header(class, Match::ANY) {
             return;
         }
         let mut sufficed = false;
-        let lacks_some =
-            Walker::sampling(self, |it| it.walker, |it| sufficed = it.one_header(class));
+        let look = |it: &mut Self| sufficed = it.one_header(class, Match::ANY);
+        let lacks_some = Walker::sampling(self, |it| it.walker, look);
+        for aim in (lacks_some && sufficed).then(|| aims(class)).into_iter().flatten() {
+            Walker::sampling_towards(aim, self, |it| it.walker, |it| _ = it.one_header(class, aim));
+        }
         if !is_hurried || lacks_some || !sufficed {
             self.give_up_on(class);
             self.hopeless = Some((class.dest, class.focus));
         }
     }
 
-    /// Says whether the limits on work allowed it.
-    fn one_header(&mut self, class: &Class) -> bool {
+    /// Takes one that meets a match. Says whether the limits on work allowed it.
+    fn one_header(&mut self, class: &Class, among: Match) -> bool {
         self.begin();
-        let Some(header) = class.pick(&mut self.walker.bdd, Set::ALL) else { return true };
+        let among = class.set_of(&mut self.walker.bdd, [&among]);
+        let Some(header) = class.pick(&mut self.walker.bdd, among) else { return true };
         let only = class.only(&header);
         let standing = Standing::new(self.walker, &only);
         let causes = standing.causes(self.walker);
         self.record(&standing, causes, Some(class.dest));
         !self.walker.bdd.exhausted()
     }
+}
+
+/// The matches of filters that act on only some of a class's packets. Those that steer or discard come first.
+fn aims(class: &Class) -> Vec<Match> {
+    let (plane, mut all) = (class.plane, BTreeSet::new());
+    let probe = Probe::from(hopcheck_tables::Cube::from(class.dest));
+    for id in plane.tables.switch_ids().take_while(|_| !plane.budget.is_spent()) {
+        let filters = &plane.tables.switch(id).filters;
+        for list in filters.lists(Stage::In).chain(filters.lists(Stage::Out)) {
+            for shelf in Shelf::ACTING {
+                plane.budget.charge(list.slots(shelf).len() / 8);
+                filters.overlapping((list, shelf), &probe, |_, cube| {
+                    plane.budget.charge(1);
+                    all.insert((!Shelf::FORWARDING.contains(&shelf), cube.matching()));
+                });
+            }
+        }
+    }
+    let is_narrow = |it: &Match| Match { vrf: None, dst: None, ..*it } != Match::ANY;
+    all.into_iter().map(|it| it.1).filter(is_narrow).take(MOST_AIMS).collect()
 }

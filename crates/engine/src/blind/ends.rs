@@ -19,6 +19,8 @@ pub(crate) struct Altered {
     pub lost: Set,
     /// They newly loop, or take another step of a cycle.
     pub looping: Set,
+    /// They lose a delivery, for which a black hole is expected and no loop. These aren't in `any`.
+    pub cut_off: Set,
     /// They come to a `decap`, altered or not. Other classes have the packets that may be inside.
     pub tunnelled: Set,
 }
@@ -50,7 +52,9 @@ pub(super) fn altered(
         let mut unlike = new_ends;
         bdd.grow_by_excess(&mut unlike, after.denied, before.denied);
         bdd.grow_by_excess(&mut unlike, after.delivered, before.delivered);
-        let [looping, lost, undelivered, unlike] = [
+        let cut_off = bdd.minus(undelivered, black_holes);
+        let [cut_off, looping, lost, undelivered, unlike] = [
+            (cut_off, loops),
             (looping, loops),
             (lost, black_holes),
             (undelivered, black_holes),
@@ -62,6 +66,7 @@ pub(super) fn altered(
             any: bdd.union(&[looping, lost, undelivered, unlike]),
             lost,
             looping,
+            cut_off,
             tunnelled: bdd.union(&Vec::from_iter(after.tunnel_ends.into_values())),
         }
     };

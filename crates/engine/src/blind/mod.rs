@@ -11,7 +11,8 @@
 //!    makes it wanted, or have mended the finding that made this one no news.
 //!
 //! Intents get the same argument, in `intents::blind`. An `expect` speaks of a packet as it comes to the
-//! change, and one of a black hole covers the loss of a delivery.
+//! change. A lost delivery is a black hole. Where the header may go round, it is a loop too: an entry may
+//! be left with only that.
 //!
 //! | module | job |
 //! |---|---|
@@ -174,18 +175,18 @@ impl Check<'_> {
         if is_real(|it| it.looping) {
             return self.blind.any();
         }
-        is_real(|it| it.any).then_some(())?;
+        let (has_any, has_cut_off) = (is_real(|it| it.any), is_real(|it| it.cut_off));
         let seeds =
             |of: fn(&Altered) -> Set| Vec::from_iter(all.iter().map(|it| (it.state, of(it))));
-        let (any, lost) = (seeds(|it| it.any), seeds(|it| it.lost));
+        let (mut any, lost, cut_off) =
+            (seeds(|it| it.any), seeds(|it| it.lost), seeds(|it| it.cut_off));
+        if has_cut_off && self.may_go_round(walker, class, &cut_off) {
+            any.extend(cut_off);
+        } else if !has_any {
+            return None;
+        }
         self.arrivals.sender_of(walker, class, &any).or_else(|| {
-            let mut entries = Vec::new();
-            let switches = class.plane.network().switches().map(|(id, _)| id);
-            for switch in switches.filter(|&it| !self.blind.has(it)) {
-                entry_ingresses(class.plane, switch, &mut entries);
-            }
-            let entries = entries.into_iter().filter_map(|(_, ingresses)| ingresses.after);
-            let upstream = Upstream::new(walker, class, entries.map(Vertex::Ingress).collect());
+            let upstream = Upstream::new(walker, class, self.known_entries(class.plane));
             let bringing = upstream.bringing(walker, &any);
             upstream.first_met(walker, &bringing, self.blind).or_else(|| {
                 let losing = upstream.bringing(walker, &lost);
@@ -193,6 +194,30 @@ impl Check<'_> {
                 class.pick(&mut walker.bdd, losing).and(self.blind.any())
             })
         })
+    }
+
+    /// Whether some of these headers loop from an entry, with some tables of the blind switches.
+    fn may_go_round(&self, walker: &mut Walker, class: &Class, headers: &[(Vertex, Set)]) -> bool {
+        let (blind, view) = (self.blind, class.plane.view(Side::After));
+        let mut present = blind.switches.iter().filter(|&&it| view.network.has_switch(it));
+        if blind.may_tunnel || present.any(|&it| view.far_ends(it).any(|peer| blind.has(peer))) {
+            return true;
+        }
+        let headers = walker.bdd.union(&Vec::from_iter(headers.iter().map(|it| it.1)));
+        let mut roots = Vec::from_iter(self.arrivals.by_link());
+        // Only what a blind switch sends can come back to one.
+        let sent = vec![headers; roots.len()];
+        roots.extend(self.known_entries(class.plane));
+        let upstream = Upstream::new(walker, class, roots);
+        upstream.first_met(walker, &sent, blind).is_some() || upstream.has_a_loop(walker, headers)
+    }
+
+    fn known_entries(&self, plane: &Plane) -> Vec<Vertex> {
+        let (mut entries, switches) = (Vec::new(), plane.network().switches().map(|(id, _)| id));
+        for switch in switches.filter(|&it| !self.blind.has(it)) {
+            entry_ingresses(plane, switch, &mut entries);
+        }
+        entries.into_iter().filter_map(|(_, it)| it.after).map(Vertex::Ingress).collect()
     }
 }
 

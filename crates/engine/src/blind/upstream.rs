@@ -36,6 +36,15 @@ impl<'a> Upstream<'a> {
         self.roots.iter().map(|&root| sets[self.graph.id(root)]).collect()
     }
 
+    /// Whether some root leads any of these headers into a cycle.
+    pub fn has_a_loop(&self, walker: &mut Walker, headers: Set) -> bool {
+        let all = self.graph.looping(&mut walker.bdd);
+        let own = Vec::from_iter(self.roots.iter().map(|&root| all[self.graph.id(root)]));
+        let own = walker.bdd.union(&own);
+        let looping = walker.bdd.and(own, headers);
+        self.class.pick(&mut walker.bdd, looping).is_some()
+    }
+
     /// A blind switch that some root leads to, with the headers that are given for that root.
     pub fn first_met(&self, walker: &mut Walker, sets: &[Set], blind: &Blind) -> Option<SwitchId> {
         let seeds = self.roots.iter().zip(sets).map(|(&root, &set)| (self.graph.id(root), set));

@@ -40,6 +40,8 @@ impl Engine {
 
     /// For while many rules are mirrored. To mend the proof after each few of them, on tables that are
     /// half there, costs far more than to [prove](Self::restore_proof) all at the end.
+    ///
+    /// The tables keep the proof's shelves, so until then they may be walked, but not judged or audited.
     pub fn drop_proof(&mut self) {
         self.plane.proof = None;
     }

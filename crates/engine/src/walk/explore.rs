@@ -251,8 +251,10 @@ impl<'p> Builder<'_, 'p> {
             (Spot::EcmpSet(ecmp_set), _) => {
                 let next_hops = Vec::from_iter(self.walker.ecmp_sets.next_hops(ecmp_set));
                 let nesting = &mut self.walker.nesting;
-                let sample = self.sample.as_mut().filter(|_| packet.is_some());
-                let ways = match sample.is_none_or(|it| it.is_first_at(ecmp_set)) {
+                let is_first = self.sample.as_mut().zip(packet).is_none_or(|(it, packet)| {
+                    it.is_first_at(ecmp_set, &packet.fixed.unwrap_or_default(), &nesting.aim)
+                });
+                let ways = match is_first {
                     true => nesting.ways(stack.depth(), next_hops.len()),
                     false => nesting.one_of(next_hops.len()),
                 };

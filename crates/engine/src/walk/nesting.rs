@@ -8,7 +8,7 @@
 //!
 //! A class that is too large even so is [sampled](super::sample), for the faults that it shows.
 
-use hopcheck_model::Header;
+use hopcheck_model::{Header, Match};
 
 /// What a stack counts for, in arcs.
 pub(crate) const STACK_WORK: u64 = 64;
@@ -20,11 +20,14 @@ pub(crate) struct Nesting {
     /// How often paths were left out. Whoever concludes that there is no finding asks this first.
     pub omissions: u64,
     pub is_sampling: bool,
+    /// A sample's.
+    pub(super) aim: Match,
 }
 
 impl Nesting {
-    pub(super) const SAMPLING: Self =
-        Self { one_way_from: Some(2), omissions: 0, is_sampling: true };
+    pub(super) fn sampling(aim: Match) -> Self {
+        Self { one_way_from: Some(2), omissions: 0, is_sampling: true, aim }
+    }
 
     /// Leaves more out: at first in nested tunnels, and then in all. False if there is no more.
     pub fn narrow(&mut self) -> bool {

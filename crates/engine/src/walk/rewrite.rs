@@ -27,7 +27,7 @@ pub(crate) struct Packet<'p> {
     /// Each has its set of headers, once that is needed.
     inside: Vec<(Class<'p>, OnceCell<Set>)>,
     /// The outermost header's constants, if it has any beside its VRF and `dst`.
-    fixed: Option<Fields>,
+    pub(super) fixed: Option<Fields>,
 }
 
 impl<'p> Packet<'p> {

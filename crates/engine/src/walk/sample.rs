@@ -3,8 +3,12 @@
 //! Only the first rewritten packet to come to an ECMP set takes all its ways, and later ones take one. So
 //! the graph still crosses each link, and follows some packet from there to its end, but doesn't
 //! multiply. Its paths are true ones. No finding is known to be absent.
+//!
+//! A sample may be *aimed* at a filter. Packets then have a turn of their own for each set of the filter's
+//! fields that they meet, so any combination of rewrites that leads to the filter is followed there.
 
 use foldhash::HashSet;
+use hopcheck_model::{Family, Fields, Masked, Match};
 
 use super::{EcmpSetId, Nesting, Vertex, VertexId, Walker};
 use crate::store::View;
@@ -16,7 +20,16 @@ impl Walker {
         walker: impl Fn(&mut T) -> &mut Walker,
         look: impl FnOnce(&mut T),
     ) -> bool {
-        let own = std::mem::replace(&mut walker(owner).nesting, Nesting::SAMPLING);
+        Self::sampling_towards(Match::ANY, owner, walker, look)
+    }
+
+    pub fn sampling_towards<T>(
+        aim: Match,
+        owner: &mut T,
+        walker: impl Fn(&mut T) -> &mut Walker,
+        look: impl FnOnce(&mut T),
+    ) -> bool {
+        let own = std::mem::replace(&mut walker(owner).nesting, Nesting::sampling(aim));
         look(owner);
         std::mem::replace(&mut walker(owner).nesting, own).omissions > 0
     }
@@ -29,7 +42,7 @@ pub(super) struct Sample {
     /// have a first turn of their own.
     is_from_entry: Vec<bool>,
     at: VertexId,
-    visited: HashSet<(EcmpSetId, bool)>,
+    visited: HashSet<(EcmpSetId, bool, [bool; 5])>,
 }
 
 impl Sample {
@@ -45,8 +58,16 @@ impl Sample {
         self.at += 1;
     }
 
-    /// For the packet at hand.
-    pub fn is_first_at(&mut self, ecmp_set: EcmpSetId) -> bool {
-        self.visited.insert((ecmp_set, self.is_from_entry[self.at]))
+    /// For the packet at hand, which has had these fields set.
+    pub fn is_first_at(&mut self, ecmp_set: EcmpSetId, set: &Fields, aim: &Match) -> bool {
+        let src = set.src.map(Family::split).zip(aim.src);
+        let misses = [
+            src.is_some_and(|((family, bits), it): (_, Masked)| !it.holds(family, bits)),
+            set.proto.is_some_and(|it| !aim.proto.holds(it.into())),
+            set.sport.is_some_and(|it| !aim.sport.holds(it)),
+            set.dport.is_some_and(|it| !aim.dport.holds(it)),
+            set.dscp.is_some_and(|it| !aim.dscp.holds(it.into())),
+        ];
+        self.visited.insert((ecmp_set, self.is_from_entry[self.at], misses))
     }
 }

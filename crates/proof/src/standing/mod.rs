@@ -243,7 +243,7 @@ impl<'a> Audit<'a> {
         if flaws == Flaws::STUCK
             && length == Some(dest.prefix.length())
             && self.has_only_dead_ports(switch, dest)
-            && self.inquirer.known().passes_over(&stuck, dest)
+            && self.inquirer.known().passes_over(&stuck, (dest, Some(switch)))
         {
             return;
         }

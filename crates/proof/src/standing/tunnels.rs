@@ -40,11 +40,15 @@ impl Audit<'_> {
         let mut by_end = HashMap::default();
         for group in self.proof.marks.rewrites.groups() {
             let Some(source) = self.parts(group.source).next() else { continue };
+            let dest = source.dest().expect("it has one VRF and one family");
             for batch in &group.batches {
                 let Some(outer) = self.sole_outer(group, batch) else { continue };
-                let kinds = *by_end
-                    .entry(end_of(outer))
-                    .or_insert_with_key(|&it| self.kinds_on_the_way(it, &filtering));
+                let (kinds, spared) = &*by_end.entry(end_of(outer)).or_insert_with_key(|&it| {
+                    (self.kinds_on_the_way(it, &filtering), self.inquirer.known().take_spared())
+                });
+                for cause in spared {
+                    self.inquirer.known().passes_over(cause, (dest, None));
+                }
                 for (_, mark) in marks_of(self.tables, group, batch) {
                     if !self.tables.routes_all_of(Side::After, end_of(outer), mark.switch) {
                         self.of_unrouted_tunnel(&source, &mark);
@@ -62,7 +66,8 @@ impl Audit<'_> {
     /// Its packets are lost at once. All of an overlay's may be, so that is sought only as far as it is listed.
     fn of_unrouted_tunnel(&mut self, source: &Cube, mark: &Mark) {
         let dest = source.dest().expect("it has one VRF and one family");
-        if !self.inquirer.known().passes_over(&no_route(mark.switch), dest) {
+        let classes = (dest, mark.length.and(Some(mark.switch)));
+        if !self.inquirer.known().passes_over(&no_route(mark.switch), classes) {
             self.of_mark(source, mark, Kind::BlackHole);
         }
     }

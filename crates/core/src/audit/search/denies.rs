@@ -80,7 +80,7 @@ impl<'a> Auditor<'a> {
     fn sought_sites(&self) -> impl Iterator<Item = DenySite> {
         Denier::ALL.map(|it| (self.sites[0].switch, it)).into_iter().filter(|&(switch, denier)| {
             let cause = Cause::Deny(switch, denier);
-            !self.listed.contains(&cause) && !self.known.has_enough_of(&cause)
+            !self.listed.contains(&cause) && !self.known.spares(&cause)
         })
     }
 

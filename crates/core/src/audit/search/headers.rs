@@ -19,7 +19,7 @@ impl Auditor<'_> {
     pub(super) fn guess(&mut self, cube: &Cube, sighted: &[Cause]) -> Result<bool, Spent> {
         let (tables, dest) = (self.reach.graph.tables, dest_of(cube));
         let has_all = |known: &Causes| {
-            sighted.iter().all(|it| known.has_enough_of(it) || known.has(tables, it, dest))
+            sighted.iter().all(|it| known.spares(it) || known.has(tables, it, dest))
         };
         self.budget.spend(sighted.len() * 8)?;
         for header in (!has_all(self.known)).then(|| self.guesses(cube)).into_iter().flatten() {
