@@ -261,7 +261,7 @@ fn known_issue_a_step_that_one_replica_clears_is_not_too_complex_for_a_rebuilt_o
                 Some(Masked::new(Family::V6, top << 127 | 1 << bit, mask << 127 | 1 << bit))
             };
             let matching = Match { dst: address(0, 0), src: address(top, mask), ..Match::ANY };
-            let action = if bit % 2 == 0 { Action::Deny } else { Action::Permit };
+            let action = if bit.is_multiple_of(2) { Action::Deny } else { Action::Permit };
             let (id, stage, priority) = (format!("{bit}-{half}").into(), Stage::In, bit.into());
             Op::SetFilter(Filter { id, stage, priority, ports: None, matching, action }.into())
         };
