@@ -11,6 +11,8 @@ The random test had added a `loop` to each such `expect`. Without that, it faile
 Otherwise the withdrawal passes as before, as it does beside a blind rack.
 
 **Tests.** `compare/tests/blind.rs`: the random ones, which no longer add that `expect`, and `an_expected_black_hole_covers_no_loop…`.
+`and_go_round_by_it…` in `cli/blind_senders.rs` has a new tunnel end, which passed although a blind switch's tunnel then looped. The test before it had pinned that `safe`, and now expects `loop` too.
+In its own network nothing could loop, but a shard can't see where the inner packets go.
 
 **Cost.** Such a withdrawal is `unknown` until the switch is back or it expects `loop` too. Each takes one more walk from all entries.
 

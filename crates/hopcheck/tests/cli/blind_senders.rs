@@ -83,10 +83,32 @@ fn a_blind_switch_could_use_a_new_tunnel_end() {
     both_exit(&cluster, &proposal("mid", end, json!({"ports": ["far"]})), 3);
     let ends = [json!({"op": "set_route", "dst": end, "action": "decap"})];
     // It also delivers what is in no tunnel, which leaf1 may deny on another path.
-    for (kinds, code) in [(&["black_hole"][..], 3), (&["black_hole", "inconsistent"], 0)] {
+    for (kinds, code) in [
+        (&["black_hole"][..], 3),
+        (&["black_hole", "loop"], 3),
+        (&["black_hole", "loop", "inconsistent"], 0),
+    ] {
         let expect = kinds.iter().map(|it| json!({"kind": it, "match": {"dst": end}}));
         both_exit(&cluster, &line("mid", json!({"expect": Value::from_iter(expect)}), &ends), code);
     }
+}
+
+#[test]
+fn and_go_round_by_it_which_no_other_kind_of_expect_covers() {
+    let (end, inner) = ("10.255.0.2/32", "10.1.9.0/24");
+    let back = proposal("mid", inner, json!({"ports": ["leaf1"]}));
+    let cluster = chain(&(proposal("mid", end, json!("discard")) + &back));
+    let expect =
+        ["black_hole", "inconsistent"].map(|it| json!({"kind": it, "match": {"dst": end}}));
+    let ends = [json!({"op": "set_route", "dst": end, "action": "decap"})];
+    let gated = line("mid", json!({"expect": expect}), &ends);
+    let dry_run = || cluster.run("submit", &["--dry-run", "-"], &gated);
+    let while_blind = dry_run();
+    let action = json!({"encap": {"type": "vxlan", "dst": "10.255.0.2"}});
+    let tunnel = json!({"op": "set_route", "dst": inner, "action": action});
+    cluster.submit(&change("leaf1", 1, &[tunnel, route(end, &["mid"])]));
+    assert!(dry_run().exits(1).stdout.contains(r#""loop""#));
+    while_blind.exits(3);
 }
 
 #[test]
