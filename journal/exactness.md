@@ -262,3 +262,21 @@ and kept its colours, that mark went, but only the filters beside its labels wer
 
 It could hide an inconsistency, though we made no wrong verdict of it in three tries by hand. Variations of such cases lost the mark 105 times in 55,000 steps before the mend,
 and never in 428,000 after it. The mended engine has had no long soak.
+
+## The 58 planted bugs that were left
+
+[`results.txt`](../experiments/planted-bugs/results.txt) now says for each of the 234 guards what catches its bug. `plant.py cases` checks that, in one build and a few minutes of one core.
+That is too dear for CI, which only checks that each pattern still matches. One hadn't since the session before, and that had stopped the whole build of planted bugs.
+
+| of the 58 | how |
+|---|---|
+| 4 | Cases that had been kept since. `audit-route-denies` is caught only in that its case never ends |
+| 20 | New cases, written by hand from the guard's argument |
+| 3 | New cases from `hunt.rs`, which now also runs audits and checks the claims |
+| 1 | A test with an unmodelled rule, which cases can't hold |
+| 30 | An argument that another guard covers it. So does `tunnel-unproved`, which wasn't among the 58 |
+
+The arguments are a model's, by reading, and no second reader has checked them. A hunt of 20 s for each found nothing, which is weak evidence. No guard was deleted.
+Two pairs cover each other, and no case fails with both of a pair off: `dead-end-changed-rewrites` with `dead-end-far-rewrites`, and `sidestep-preimage` with `sidestep-rewriters`.
+
+None of the new cases showed a wrong verdict with the guards in.

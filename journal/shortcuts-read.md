@@ -1,4 +1,8 @@
-# What can clear a packet in `rewrites` and `suspects`
+# What can clear a packet
+
+[The rest of the engine](#the-rest-of-the-engine) was read later, and less closely.
+
+## `rewrites` and `suspects`
 
 Every file in crates/proof/src/rewrites and crates/proof/src/suspects was read, after the fixes of the six false `safe`s. No wrong verdict was found, and two stalls were.
 
@@ -73,7 +77,7 @@ The last column names what was run. Random steps were held against `check --from
 ## The first reading, with the fixes
 
 The table is the model tester `engine2`'s. The model developer `engine` read the same two folders while mending them, and also `standing`, `upkeep`, and the core's `search`, `examine` and `changed`.
-That found [a step that adds a VRF](bugs/leak-into-a-new-vrf-called-safe.md). The ACLs, the sweep, the engine's doubts and intents, and `rewind` have had no such reading yet.
+That found [a step that adds a VRF](bugs/leak-into-a-new-vrf-called-safe.md).
 
 No shortcut was deleted. Each that failed had a condition missing, and its argument holds with that. Without the steady shortcut for rewrites, each underlay change would search all its tunnels:
 2 s for 128,000, as a first fix showed. The remembered leaks and the sweep's remarking stay, and are now checked.
@@ -90,3 +94,34 @@ Each of eight guards of the fixes was taken out in turn (the last ones in `exper
 
 So holding a kept value against a fresh one finds a bug at once, and a wrong argument still needs a scene close to it.
 With all guards in, the new checks found nothing in 1.1 million steps, which included all 150,000 sequences of up to three operations on an earlier version of the scenes.
+
+## The rest of the engine
+
+One reader, the model developer `engine` of the third session, who had written none of it. A row is a shortcut's main claim, and not each early return.
+Networks were built against only the [58 guards](exactness.md#the-58-planted-bugs-that-were-left) that no test caught. Other rows were only read. Nothing was deleted.
+
+| where | claim | what it counts on | found |
+|---|---|---|---|
+| tables: `PortMask`, the filter index, the lists by port | They give the same sets and the same order as the plain forms did. | Each write keeps them up. | |
+| pool; engine `panics` | After a panic the engine goes on without its proof, and is still right. | The tables hold nothing that only the proof explains. | [They kept its shelves](bugs/lost-proof-hides-fenced-denies.md). |
+| proof `routes`: `check`, `lower`, `steers`, `relabel` | Each rule without a mark leads downhill, to its own colour. | Lowering a state keeps the arcs into it downhill. A new label has the inner layers checked. Past a limit there is a mark. | |
+| `routes`: `ends`, `paths`, `promises` | A class's exits and dead ends all have marks, its own or an outer layer's. | A member that comes, goes or ceases to follow has its class checked. | |
+| `acl`: `zones`, `colours`, `sure`, `compare`, `respelling` | Switches of one zone deny alike, but for marked headers. A respelled list is the same list. | The lists are compared again after each edit of a list or a port. | |
+| `acl`: `fence`, `hidden` | A shelved deny acts only inside the fence, which is delivered only at leaks. | A deny leaves the shelf in the step that uncovers it. | |
+| `flows` | A closed flow delivers all that it takes, or has a mark. | Denies that cross it have marks. | |
+| `marks`, `mark_index`, `index`, `summaries`, `islands` | A wider mark is sound. A mark on an untouched island is out of reach. | A new VRF touches all islands. Spent effort gives no answer. | |
+| `upkeep`, `moved`, `standing` | Only what a step wrote, and what lies inside it, needs a check. | `recheck` holds that against a fresh proof in tests. | |
+| core `argument`, `examine`, `exceptions`, `longer`, `apart` | What holds of one packet holds of its cube, but where a rule breaks a claim. Each such rule gets its own search. | Every answer that was used left a claim. | |
+| `reach`, `cycles` | An answer for a node lasts for the cube. | A "no" that was given inside a cycle is taken back once the goal is found. | |
+| `changed`, `gains`, `upstream`, `handover`, `sites`, `anywhere` | A new finding needs a changed state that is worse off, and a fault lies at a site. | The suspect's bounds, which rewrites turn off. | |
+| `parts`, `step_search` | One witness settles a kind, in any order of the parts. | A part that runs out of work leaves its kinds open. | |
+| `sweep` | A class whose lanes end alike on both sides has no new finding. States below the floor meet no site. | What it gives up on is searched. Rewrites other than marks stop it. | |
+| core and engine `audit` | Faults lie only at marks, and one inquiry speaks for the classes that fare alike. | A longer route with a flaw has its own mark. | K53: its count of prefixes was too low. |
+| engine `judge`, `walk/gains`, `deferred`, `budget`, `recheck` | A path is the same on both sides up to its first changed state. A spent budget never gives `safe`. | Edits turn the first off. | K83 is [open](bugs/given-verdict-becomes-too-complex.md). |
+| `doubt`, `blind` | A header that meets no unmodelled rule or blind switch fares as modelled. | Premises are reviewed when rules near them change. | K44: an `expect` covered other kinds. |
+| `intents` | An intent can break only within its range. A longer class breaks it only from a switch with a longer route. | Ranges are worked out again when a step may widen them. The second needs no rewrites. | |
+| `overlay`, `diff`, `meet`, `together`, `moved` | A step bears only on what it touches, and on the preimages of that. | A shard mirrors all targets of its rewrites. | |
+
+**Not read:** `rewind`, but for a glance at `inert`; and the engine's `walk` (but for `gains`), `sets` and `store`. The comparison holds the last three against the from-scratch checker.
+
+The second judging has caught a planted bug only [in a simulated fleet](bugs/second-judging-skips-changes.md), as a late finding. Nobody has seen its alert fire in a real cluster.

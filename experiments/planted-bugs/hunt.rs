@@ -1,9 +1,10 @@
 //! Seeks a case that shows one planted bug, among variations of cases in which its guard matters.
 //!
 //! `hunt FILE SECONDS FOLDER...` starts from the cases in the folders, and writes what it finds to FILE.
+//! With `AUDITS` set, it compares audits too.
 //! `plant.py` builds it and runs it.
 
-use hopcheck_compare::{Case, Features, compare_verdicts, focus, random_case, shrink, variation};
+use hopcheck_compare::{Case, Features, Mismatch, Tally, compare, compare_thoroughly, random_case, shrink, variation};
 use hopcheck_tables::{BUG, HAS_ACTED};
 use rand::prelude::*;
 use std::sync::atomic::Ordering::Relaxed;
@@ -24,14 +25,21 @@ enum Effect {
     WrongAnswer,
 }
 
+fn check(case: &Case) -> Result<Tally, Mismatch> {
+    match std::env::var("AUDITS") {
+        Ok(_) => compare(case),
+        Err(_) => compare_thoroughly(case, Some(MIXED)),
+    }
+}
+
 fn effect(case: &Case) -> Effect {
     HAS_ACTED.store(false, Relaxed);
-    let Ok(with) = compare_verdicts(case, MIXED) else { return Effect::WrongAnswer };
+    let Ok(with) = check(case) else { return Effect::WrongAnswer };
     if !HAS_ACTED.load(Relaxed) || case.network.switches().count() < 2 {
         return Effect::None;
     }
     let bug = BUG.swap(0, Relaxed);
-    let without = compare_verdicts(case, MIXED).map(|it| it.to_string());
+    let without = check(case).map(|it| it.to_string());
     BUG.store(bug, Relaxed);
     if without.ok() == Some(with.to_string()) { Effect::TurnsTheGuard } else { Effect::AltersTheWork }
 }
@@ -42,29 +50,26 @@ fn hunt(args: &[String]) {
     known.retain(|it| (2..32).contains(&it.network.switches().count()));
     let (mut near, mut best, mut shrinking) = (Vec::new(), Effect::None, Duration::ZERO);
     for turn in (0..).take_while(|_| started.elapsed().as_secs() < args[2].parse().unwrap()) {
-        let (no_intents, no_rewrites, seed) = (true, true, rng.random());
+        let (seed, sort) = (rng.random(), rng.random_range(0..6));
+        let (rollouts, dense, chains) = (sort > 1, sort == 0, sort == 1);
+        let (only_rewrites, few_u_turns, marks) = (sort == 2, sort == 3, sort == 4);
+        let features =
+            Features { rollouts, dense, chains, only_rewrites, few_u_turns, marks, no_intents: true, ..Features::default() };
         let weight = |it: &(Effect, Case)| if it.0 == Effect::AltersTheWork { 5 } else { 1 };
         let mut case = match (turn % 32, near.choose_weighted(&mut rng, weight)) {
             _ if turn < known.len() => known[turn].clone(),
-            (0, _) => random_case(seed, Features { rollouts: true, no_intents, no_rewrites, ..Features::default() }),
+            (0, _) => random_case(seed, features),
             (4.., Ok((_, it))) => Case { low_thresholds: it.low_thresholds, ..variation(it, seed) },
             _ => variation(known.choose(&mut rng).unwrap(), seed),
         };
         case.intents.clear();
-        let (mut own, begun) = (effect(&case), Instant::now());
-        if own == Effect::AltersTheWork {
-            let mut focused = case.clone();
-            focus(&mut focused, seed);
-            if compare_verdicts(&focused, MIXED).is_err() {
-                print!("with a focus, ");
-                (case, own) = (focused, Effect::WrongAnswer);
-            }
-        }
+        let (own, begun) = (effect(&case), Instant::now());
         if own == Effect::WrongAnswer {
-            case.turns.truncate(compare_verdicts(&case, MIXED).unwrap_err().turn + 1);
-            let case = shrink(case, |it| compare_verdicts(it, MIXED).is_err());
+            case.turns.truncate(check(&case).unwrap_err().turn + 1);
+            let case = shrink(case, |it| check(it).is_err());
             if case.to_string().parse::<Case>().is_ok() {
-                println!("caught in {} s", (begun - started).as_secs());
+                BUG.store(0, Relaxed);
+                println!("{} in {} s", if check(&case).is_ok() { "caught" } else { "WRONG WITH NO BUG" }, (begun - started).as_secs());
                 return std::fs::write(&args[1], case.to_string()).unwrap();
             }
         } else if own > best || own > Effect::None && shrinking * (if own == best { 3 } else { 8 }) < started.elapsed() {

@@ -9,6 +9,7 @@ use hopcheck_model::{Hook, PortSet, Prefix, Seq, Stage, Step, SwitchId, Unmodell
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
+use serde_json::json;
 use std::collections::BTreeSet;
 
 const SEEDS: u64 = 1500;
@@ -334,4 +335,41 @@ fn nor_with_rewrites_and_most_results_are_still_known() {
 fn nor_if_an_edit_comes_with_a_group_that_only_another_shard_uses() {
     let features = Features { only_rewrites: true, ..Features::default() };
     assert_shards_agree([7_000_296].into_par_iter(), features);
+}
+
+/// Only the rule can bring packets to `s`. Neither of its next hops leads to a mark, but they differ.
+#[test]
+fn an_uneven_fork_that_only_a_rule_may_lead_to_is_in_doubt() {
+    let route = |ports: &str| json!({"op": "set_route", "dst": "0.0.0.0/0", "action": {"ports": Vec::from_iter(ports.split(' '))}});
+    let deny = |dport: u16| json!({"op": "set_filter", "id": dport.to_string(), "priority": 1, "match": {"dport": dport}, "action": "deny"});
+    let host =
+        |it| json!({"op": "set_route", "dst": format!("10.0.0.{it}"), "action": {"ports": ["h"]}});
+    let switches = ["s", "a", "b", "x"].map(|it| json!({"name": it, "transit": true, "edge_ports": Vec::from_iter((it == "x").then_some("h"))}));
+    let links = [["e", "s"], ["e", "x"], ["s", "a"], ["s", "b"], ["a", "x"], ["b", "x"]]
+        .map(|[a, b]| [a, b, b, a]);
+    let switches = [&switches[..], &[json!({"name": "e"})]].concat();
+    let mut lines = vec![format!("network {}", json!({"switches": switches, "links": links}))];
+    for (switch, ops) in [
+        ("e", vec![route("x")]),
+        ("s", vec![route("a")]),
+        ("a", vec![route("x")]),
+        ("b", vec![route("x"), deny(10), deny(12), deny(14)]),
+        ("x", vec![route("h")]),
+        // With so many prefixes inside it, the default route isn't proved afresh at once.
+        ("x", (0..20).map(host).collect()),
+    ] {
+        lines.push(format!("base {}", json!({"switch": switch, "ops": ops})));
+    }
+    lines.push(format!(
+        "turn Judge\nchange {}",
+        json!({"switch": "s", "seq": 1, "ops": [route("a b")]})
+    ));
+    let case: Case = lines.join("\n").parse().unwrap();
+    let rule = Unmodelled { id: "".into(), matching: Match::ANY, hook: None, why: String::new() };
+    let ruled =
+        with_rule(&case, case.network.switch_id("e").unwrap(), Op::SetUnmodelled(rule.into()));
+    assert_eq!(
+        [case, ruled].map(|it| by_engine(&it)[0].outcome()),
+        [Outcome::Safe, Outcome::Unknown]
+    );
 }
