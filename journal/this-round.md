@@ -3,7 +3,11 @@
 The round only fixes bugs, and has four sessions. All helpers and testers are models.
 [finds/open.tsv](finds/open.tsv) lists the open bugs that have scripts, and CI runs them as expected failures. Delete a row when you mend its bug.
 
-## Session 2 of 4 (2027-01-09): taken out again. Session 3 is next
+## Session 3 of 4 (2027-01-09): under way
+
+It has brought the second session's fixes back. [The promise check's failure](bugs/first-backlog-leaves-loops-unchecked.md) was an older bug, and a fault of the checker.
+
+## Session 2 of 4 (2027-01-09): taken out again
 
 **None of this session's fixes is in main.** Main has the code of 7c3bbb71, the last that passed CI. The fixes are on the branch `session-2` (3423aee1), and in main's history: `git revert 40452a04` brings them back, with their journal and the testers' scripts.
 
