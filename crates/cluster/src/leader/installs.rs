@@ -104,8 +104,22 @@ impl Leader {
         }
     }
 
+    fn publish_unchecked_inverses(&mut self) {
+        let unchecked = self.gating.gate.installs.take_unchecked_inverses(self.verdicts.stored());
+        let Some((inverses, told)) = unchecked else { return };
+        let notices = inverses.into_iter().map(|(switch, seq)| Notice {
+            position: self.sequencer.position(),
+            switch: self.network.switch_name(switch).clone(),
+            seq,
+            unchecked: true,
+            ..Notice::default()
+        });
+        self.log(&Entry::Together(vec![Entry::Notices(notices.collect()), entry_of(told)]));
+    }
+
     pub(super) fn advance_installs(&mut self) {
         self.publish_unchecked();
+        self.publish_unchecked_inverses();
         let last = self.last_placed();
         let InstallOutput { blobs, answers, unrecorded, lookup } =
             self.with_gate(|gate, view| gate.installs.advance(last, &gate.pending, view));

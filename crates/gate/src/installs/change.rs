@@ -21,6 +21,8 @@ pub struct PendingInstall {
     pub since_us: u64,
     pub deadline_us: u64,
     pub setback: Option<Box<Setback>>,
+    /// It is a rollback, and has been called unchecked.
+    pub is_unchecked: bool,
     pub facts: Facts,
 }
 
@@ -73,12 +75,12 @@ impl PendingInstall {
     /// One of which nothing else is known.
     pub fn named(switch: SwitchId, seq: Seq) -> Self {
         let (sender, writes, undoes, since_us, deadline_us, setback, facts) = Default::default();
-        let is_a_proxys = false;
         Self {
             switch,
             seq,
             sender,
-            is_a_proxys,
+            is_a_proxys: false,
+            is_unchecked: false,
             writes,
             undoes,
             since_us,

@@ -16,6 +16,7 @@ mod stored;
 mod table;
 #[cfg(test)]
 mod tests;
+mod unchecked;
 mod undone;
 mod uninstalled;
 
@@ -35,6 +36,7 @@ use self::stored::Checkpoint;
 pub use self::stored::InheritedInstalls;
 use self::table::Clearance;
 pub use self::table::{INSTALL_WITHIN_US, InstallTable};
+use self::unchecked::UncheckedInverses;
 use self::undone::UndoneWhileClear;
 use self::uninstalled::LoggedRetractions;
 pub use self::uninstalled::{Uninstalled, UninstalledChange};
@@ -105,6 +107,7 @@ impl<T> Installs<T> {
         let inherited = InheritedInstalls::read(blobs, memory, last);
         let mut table = InstallTable::default();
         table.undone_while_clear = UndoneWhileClear::read(blobs);
+        table.unchecked_inverses = UncheckedInverses::read(blobs);
         Self {
             table,
             overtaking: Overtaking::default(),
@@ -211,8 +214,9 @@ impl<T> Installs<T> {
     }
 
     pub(crate) fn handle_rebuilt(&mut self, table: InstallTable, agents: &Pending, view: &View<T>) {
-        let stored = std::mem::replace(&mut self.table, table).undone_while_clear;
-        self.table.undone_while_clear.add_earlier(stored);
+        let stored = std::mem::replace(&mut self.table, table);
+        self.table.undone_while_clear.add_earlier(stored.undone_while_clear);
+        self.table.unchecked_inverses.add_earlier(stored.unchecked_inverses);
         self.overtaking.follow(&mut self.table, agents, view);
         self.backlog.take().into_iter().flatten().for_each(|event| self.handle(event));
         self.overtaking.inherit(&mut self.table, agents, view);

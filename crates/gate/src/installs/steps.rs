@@ -231,7 +231,7 @@ impl InstallTable {
         if footprint != Footprint::Routes(Default::default()) {
             let before = self.of_switch(switch, 0..=note.undoes.0).next_back();
             let first = before.map_or(ChangeId::MIN, |it| ChangeId::first_at(it.position.next()));
-            self.set_back(first, &footprint, setback);
+            self.deny_from(first, &footprint, setback);
         }
     }
 

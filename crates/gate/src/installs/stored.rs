@@ -124,7 +124,7 @@ impl Checkpoint {
             unstored.rollbacks.iter().map(|it| (format!("{ROLLBACKS}{it}").into(), None));
         let own = blobs::write(CHECKPOINT, &(checkpoint, KEEPS_FACTS));
         let mut blobs = Vec::from_iter(pages.chain(facts).chain(rollbacks).chain([own]));
-        blobs.extend(table.undone_while_clear.take_unlogged());
+        blobs.extend(take_unlogged(table));
         (checkpoint, blobs)
     }
 }
@@ -135,8 +135,15 @@ pub fn write_rollback(position: Position) -> Blob {
 
 pub fn take_new_facts(table: &mut InstallTable) -> Vec<Blob> {
     let pages = std::mem::take(&mut table.unstored.new_facts);
-    let undone = table.undone_while_clear.take_unlogged();
-    pages.into_iter().map(|page| write_facts(table, page)).chain(undone).collect()
+    let others = take_unlogged(table);
+    pages.into_iter().map(|page| write_facts(table, page)).chain(others).collect()
+}
+
+/// What is kept beside the pages. A new leader would miss it in the steps once those have been rewritten.
+fn take_unlogged(table: &mut InstallTable) -> Vec<Blob> {
+    let mut blobs = table.undone_while_clear.take_unlogged();
+    blobs.extend(table.unchecked_inverses.take_unlogged());
+    blobs
 }
 
 fn ids_of_page(number: u64, positions: u64) -> Range<ChangeId> {

@@ -15,6 +15,7 @@ use super::change::{Facts, PendingInstall, Setback, shutting};
 use super::overlaps::{ChangeId, OverlapMap};
 use super::overtaking::TimedReport;
 use super::stored::Unstored;
+use super::unchecked::UncheckedInverses;
 use super::undone::UndoneWhileClear;
 use super::uninstalled::UninstalledChange;
 
@@ -53,6 +54,7 @@ pub struct InstallTable {
     /// The pending inverses, by the change that each takes back.
     inverses: BTreeMap<(SwitchId, Seq), ChangeId>,
     pub(super) undone_while_clear: UndoneWhileClear,
+    pub(super) unchecked_inverses: UncheckedInverses,
     /// The switches that have installed a change which the record no longer has.
     pub(super) unrecorded: Vec<SwitchId>,
 }
@@ -269,18 +271,37 @@ impl InstallTable {
     }
 
     /// Denies every change whose verdict counted on this one, those of its own step too. A rollback was
-    /// recorded whatever its verdict, and to undo it would only set others back in turn.
+    /// recorded whatever its verdict, and to undo it would only set others back in turn. So it goes ahead.
     pub(super) fn set_back(&mut self, id: ChangeId, footprint: &Footprint, setback: Setback) {
-        let later = ChangeId::first_at(id.position)..ChangeId::MAX;
-        for overlapping in self.changes.all_overlapping(footprint, later) {
-            if !self.get(overlapping).1.facts.is_rollback {
-                self.deny(overlapping, setback);
+        for rollback in self.deny_from(id, footprint, setback).into_iter().filter(|&it| it > id) {
+            // Without a later change, it leads to the cut of the step that has brought this about.
+            let later = ChangeId::first_at(rollback.position.next())..ChangeId::MAX;
+            let (footprint, change) = self.get(rollback);
+            if !change.is_unchecked && self.changes.last_overlapping(footprint, later).is_some() {
+                let change = self.changes.get_mut(rollback).expect("it is pending");
+                change.is_unchecked = true;
+                self.unchecked_inverses.insert(rollback.position, change.switch, change.seq);
             }
         }
     }
 
+    /// Denies those that overlap the footprint, from this step on. Returns the rollbacks, which it spares.
+    pub(super) fn deny_from(
+        &mut self,
+        first: ChangeId,
+        footprint: &Footprint,
+        setback: Setback,
+    ) -> Vec<ChangeId> {
+        let later = ChangeId::first_at(first.position)..ChangeId::MAX;
+        let overlapping = self.changes.all_overlapping(footprint, later).into_iter();
+        let (rollbacks, others): (_, Vec<_>) =
+            overlapping.partition(|&it| self.get(it).1.facts.is_rollback);
+        others.into_iter().for_each(|it| self.deny(it, setback));
+        rollbacks
+    }
+
     pub(super) fn deny_all(&mut self, setback: Setback) {
-        self.set_back(ChangeId::MIN, &Footprint::Everything, setback);
+        self.deny_from(ChangeId::MIN, &Footprint::Everything, setback);
     }
 
     pub(super) fn deny(&mut self, id: ChangeId, setback: Setback) {

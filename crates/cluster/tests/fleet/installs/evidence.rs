@@ -167,6 +167,36 @@ fn a_rollback_that_finishes_an_earlier_one_is_not_ended_by_time() {
     assert_eq!(world.leader.status().overdue, [("s1".into(), Seq(4))]);
 }
 
+/// With no later change, the failed one's undo is judged on the very state that the inverse leads to.
+#[test]
+fn a_rollback_that_counted_on_a_failed_change_is_unchecked_if_no_cut_has_its_state() {
+    for case in ["fails", "failover", "installed", "alone"] {
+        let mut world = ring_world();
+        for switch in ["s0", "s2"] {
+            world.pass(switch, A);
+            world.confirm(switch, 1);
+        }
+        world.pass("s1", A);
+        world.must_be_clear("s1", 1);
+        world.take_back("s0", 1);
+        (case != "alone").then(|| world.take_back("s2", 1));
+        match case {
+            "installed" => world.confirm("s1", 1),
+            _ => world.take_back("s1", 1),
+        }
+        (case == "failover").then(|| world.replace_leader_after(0));
+        world.must_be_clear("s0", 2);
+        world.ticks(SECOND);
+        let notices = world.ledger.notices(Position(1), 0, 9).unwrap().into_iter();
+        let mut named = Vec::from_iter(
+            notices.map(|it| (it.notice.switch, it.notice.seq, it.notice.unchecked)),
+        );
+        named.dedup();
+        let is_unchecked = matches!(case, "fails" | "failover");
+        assert_eq!(named, Vec::from_iter(is_unchecked.then(|| ("s0".into(), Seq(2), true))));
+    }
+}
+
 #[test]
 fn a_change_that_is_gated_again_takes_the_place_of_its_own_inverse() {
     let mut world = ring_world();
