@@ -86,3 +86,20 @@ fn attempts_at_one_seq_that_pile_up_behind_a_waiting_line_take_a_round_each() {
     world.ticks(2_000);
     assert!(world.sent[1..].iter().all(|it| !it.1.is_empty()));
 }
+
+/// Out of order, a late one would be readied in vain ahead of each that the wait has held back.
+#[test]
+fn so_they_do_if_more_come_just_as_the_wait_ends() {
+    let mut world = ring_world();
+    world.submit(route(3, 5, "10.0.3.1", "host"));
+    world.ticks(5);
+    for line in 1..=400 {
+        let meta = hopcheck_model::Meta::parse(&line.to_string()).ok();
+        let attempt = Change { meta, ..route(2, 1, "10.0.2.0/24", "left") };
+        let change = if line == 3 { route(3, 0, "10.0.3.1", "host") } else { attempt };
+        world.submit_under(1, line, change);
+        world.ticks(if line == 300 { 1450 } else { usize::from(line > 300) });
+    }
+    world.ticks(350);
+    assert!(world.sent[1..].iter().all(|it| !it.1.is_empty()));
+}

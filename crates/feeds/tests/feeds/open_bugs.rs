@@ -37,3 +37,14 @@ fn known_issue_a_subnet_is_a_links_only_until_that_is_removed_with_no_interfaces
     let mut all = local.overlapping(VrfId(0), "10.2.0.0/30".parse().unwrap());
     assert!(!all.any(|it| it.is_link), "it is still a link's");
 }
+
+/// The daemon withdraws its route once the link has no carrier, and the default route takes the packets.
+#[test]
+#[should_panic(expected = "no_live_port a")]
+fn known_issue_a_shut_is_in_doubt_if_the_far_ends_daemon_withdraws_a_route() {
+    let wan = ["a/interfaces.txt", "2: up", "3: wan: <UP,LOWER_UP>\n inet 10.4.0.1/24\n2: up"];
+    let routes = "default via 10.4.0.9 dev wan\n10.9.0.0/16 proto bgp";
+    edited(&[wan, ["a/routes.txt", "10.9.0.0/16", routes]], &[])
+        .after_on("b", &[Op::SetPort { port: "up".into(), up: false }])
+        .expect(&[("a 10.9.2.7", "unknown")]);
+}

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Run, brief, fabric, route};
+use crate::harness::{Cluster, Run, brief, eventually, fabric, route};
 use crate::late_copies::post;
 
 const SWITCHES: [&str; 4] = ["tor1", "tor2", "spine1", "spine2"];
@@ -115,17 +115,35 @@ fn a_gated_file_whose_later_step_replaces_an_earlier_can_be_sent_again_and_finis
     assert_eq!(seqs(&cluster)[0], 6);
 }
 
+/// A busy machine may take any time over a single step, so longer and longer deadlines are tried, with fewer steps.
 #[test]
 fn each_step_of_a_file_has_the_whole_deadline() {
     let cluster = Cluster::fabric(&[]);
-    for (switch, gate) in [("tor1", "&if_safe=true"), ("tor2", "")] {
-        let file = String::from_iter((1..=2000).map(|it| line(it, switch, it, &[])));
-        let finishes = |_| {
-            let verdicts = post(&cluster, &format!("changes?deadline_ms=500{gate}"), &file);
-            verdicts.iter().all(|it| it["result"] == "safe")
+    for (index, gate) in [(0, "if_safe=true"), (1, "if_safe=false")] {
+        let (last_seq, mut file) = (|| seqs(&cluster)[index], String::new());
+        let passes_a_step_begun_after = |deadline_ms| {
+            let (before, count) = (last_seq(), 100_000 / deadline_ms);
+            let steps = (before + 1..=before + count).map(|it| line(it, SWITCHES[index], it, &[]));
+            file = String::from_iter(steps);
+            let path = format!("changes?deadline_ms={deadline_ms}&{gate}");
+            std::thread::scope(|scope| {
+                let call = scope.spawn(|| post(&cluster, &path, &file));
+                let has_begun = || (call.is_finished() || last_seq() > before).then_some(());
+                eventually("the file is under way", has_begun);
+                std::thread::sleep(std::time::Duration::from_millis(deadline_ms));
+                let under_way = last_seq() + 1;
+                let (safe, open): (Vec<_>, Vec<_>) =
+                    call.join().unwrap().into_iter().partition(|it| it["result"] == "safe");
+                assert!(open.iter().all(|it| it["reason"] == "deadline"), "{:?}", open[0]);
+                safe.iter().any(|it| it["seq"].as_u64() > Some(under_way))
+            })
         };
-        // A busy machine may take that long over a single step.
-        assert!((0..10).any(finishes), "{switch}");
+        let deadlines_ms = [100, 300, 1000, 3000, 10_000].repeat(4);
+        assert!(deadlines_ms.into_iter().any(passes_a_step_begun_after), "{gate}");
+        let file = String::from_iter(file.split_inclusive('\n').take(100));
+        let again = post(&cluster, &format!("changes?{gate}"), &file);
+        let safe = again.iter().filter(|it| it["result"] == "safe");
+        assert_eq!(safe.count(), file.lines().count(), "{gate}");
     }
 }
 
