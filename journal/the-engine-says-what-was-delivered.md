@@ -23,10 +23,10 @@ Loading the ACLs into the sweep's own plain tables was dropped on paper: it woul
 `paging/judge.rs` knows no rules, root causes or sweeps. For 30 headers it notes whether each of the from-scratch checker's findings began under an `expect`, and whether the header was delivered. It then holds the webhook's alerts to that.
 Its networks have a border with an ACL, NAT, tunnels, a declared bridge and an intent, and its histories have edits, waivers, failovers, shard cuts and sweeps at any moment. Its author also wrote the fixes.
 
-The suite runs 90 seeds. Of the first 1,000, eight still fail. In 147 and 324 an expected break of an intent pages after overlapping outages. In 427 and 991 a translated address is critical where a warning was due. In 566, 696, 877 and 955 no critical alert names a translated address's loss or loop. None has been traced.
+The suite runs 90 seeds, and the same with a firewalled rack. [What is left](pages-that-stay-wrong.md) has the results of more.
 
 On the old code it failed, but that run had two mistakes of its own, and wasn't repeated without them.
 
-It takes either answer in three cases: a later `expect` covered the header, its delivery ended by a deny, or a prefix with a missing route has come back.
+It takes either answer in three cases: a later `expect` covered the header, its delivery ended by a deny (other than a rack's own that has since been lifted), or a prefix with a missing route has come back.
 
 The older `paging/model.rs` restates the sweep's rules, and so had finds 4, 6, 18, 23 and 24 built in. It now has the new rules, and still demands equality on the same seeds.

@@ -70,7 +70,7 @@ impl Situation<'_> {
             return Some("the history reached max_mib before its changes were audited".into());
         }
         if unsure_ms.is_some_and(|it| self.now_ms < it + GAP_MS) {
-            return Some("changes lost too much to work out what had been delivered, so a page may be missing or needless".into());
+            return Some("it was too much to work out what had been delivered or expected, so a page may be missing or needless".into());
         }
         let shown = too_complex[..too_complex.len().min(SHOWN_DESTINATIONS)].join(", ");
         let more = too_complex.len().checked_sub(SHOWN_DESTINATIONS).filter(|&it| it > 0);

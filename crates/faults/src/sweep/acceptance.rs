@@ -91,6 +91,8 @@ pub(super) struct Acceptances<'a> {
     pub strays: BTreeMap<Header, BTreeSet<u64>>,
     pub suspended: Vec<Suspended>,
     pub lapsed: Vec<Lapsed>,
+    /// Some headers aren't accepted only because it took too long to tell whether they should be.
+    pub is_unsure: bool,
 }
 
 /// What an unsafe step sent into a cause without expecting that. No other header speaks for these.
@@ -154,6 +156,7 @@ impl<'a> Acceptances<'a> {
             current: accepted,
             suspended,
             lapsed,
+            is_unsure: false,
         }
     }
 
@@ -268,6 +271,7 @@ impl<'a> Acceptances<'a> {
     ) -> Result<Vec<Accepted>, Unsupplied> {
         let back = lapses::review(sweep, source, &mut self.lapsed, &self.suspended).await?;
         self.current = tidy(self.current.drain(..).chain(back.accepted));
+        self.is_unsure |= back.is_cut_short;
         Ok(back.excused)
     }
 
@@ -312,8 +316,8 @@ impl<'a> Acceptances<'a> {
                 || self.old.iter().any(|it| it.1.hold(header))
         };
         headers.retain(|it| !self.replayed.contains(it) && may_be_meant(it));
-        // Where no step has come, nothing has been expected.
-        if headers.is_empty() || self.window.steps().next().is_none() {
+        // Where no step has come and no class was replayed, all is accepted that was.
+        if headers.is_empty() || self.window.steps().next().is_none() && self.decided.is_empty() {
             return Ok(false);
         }
         let before = self.current.clone();
@@ -332,7 +336,8 @@ impl<'a> Acceptances<'a> {
         self.replayed.extend(headers);
 
         let (rulings, mut candidates): (Vec<_>, Vec<_>) = self.conclude(trails).into_iter().unzip();
-        older::exclude(source, (self.window, self.from), &mut candidates).await?;
+        self.is_unsure |=
+            !older::exclude(source, (self.window, self.from), &mut candidates).await?;
         for (ruling, Candidate { header, parts, .. }) in rulings.into_iter().zip(candidates) {
             let mut parts = parts.into_iter();
             match ruling {

@@ -48,6 +48,8 @@ pub(super) struct Nominations {
     indirect: Vec<KeyRange>,
     /// The prefixes of the routes among those.
     rewriting: BTreeSet<KeyRange>,
+    /// The prefixes that each switch has come to deny by a filter for just them.
+    denied: BTreeSet<(SwitchId, KeyRange)>,
     /// These may have had filters that they no longer have.
     refiltered: BTreeSet<SwitchId>,
 }
@@ -113,6 +115,13 @@ impl Nominations {
             moves.routes.iter().filter(|it| it.comes_to_deny()).map(|it| it.range).collect();
         let mut fencing = BTreeMap::<_, Vec<Scope>>::new();
         for it in &moves.filters {
+            let whole =
+                it.after.iter().map(|it| &it.0).filter(|it| {
+                    it.action == Action::Deny && fields_of(&it.matching) == Match::ANY
+                });
+            for own in whole.map(|it| destinations(&it.matching, network)) {
+                self.denied.extend(own.ranges().iter().map(|&range| (it.switch, range)));
+            }
             // A deny for some headers leaves the address delivered, unless it takes a permit's place.
             let lets_less_in = it.before.as_ref().is_some_and(|it| it.0.action != Action::Deny);
             let wide = may_deny(it).filter(|it| lets_less_in || fields_of(it) == Match::ANY);
@@ -190,7 +199,8 @@ impl Nominations {
         Ok(all)
     }
 
-    /// Of the destinations that each switch may have fenced off, the claims that are idle or have `ended`.
+    /// Of the destinations that each switch may have fenced off, the claims that are idle or have `ended`,
+    /// and the rewritten prefixes that it denies by name.
     fn silent(
         &self,
         now: &mut Engine,
@@ -201,10 +211,17 @@ impl Nominations {
         for (switch, own) in self.steps.values().flat_map(|it| &it.fencing) {
             fencing.entry(*switch).or_default().push(own);
         }
+        let mut relayed = BTreeMap::<_, Vec<KeyRange>>::new();
+        for &(switch, range) in &self.denied {
+            if claims.rewriting.contains(&range) || self.rewriting.contains(&range) {
+                relayed.entry(switch).or_default().extend(now.scope().within(range));
+            }
+        }
         let silent = |(switch, all): (SwitchId, Vec<&Scope>)| {
             let claimed = claims.by_switch.get(&switch).filter(|_| now.has_filters(switch));
             let mut idle = claimed.map(|it| intersection(it, &union(all))).unwrap_or_default();
-            if !idle.ranges().is_empty() {
+            idle = union(relayed.remove(&switch).map(Scope::from_iter).iter().chain([&idle]));
+            if !idle.ranges().is_empty() && now.network().has_switch(switch) {
                 let used = now.delivered_by(switch, (Match::ANY, &idle), visits).found;
                 idle = difference(&idle, &union(used.values()));
             }

@@ -33,6 +33,7 @@ const MOST_VISITS: usize = 400_000;
 pub(super) struct Reviewed {
     pub accepted: Vec<Accepted>,
     pub excused: Vec<Accepted>,
+    pub is_cut_short: bool,
 }
 
 /// Takes out of `lapsed` what is accepted again. It waits while a replayed header has the overlap.
@@ -54,6 +55,8 @@ pub(super) async fn review(
             within = union([&within, &alone]);
             let spared =
                 engine.snapshot().apply_sparing(&step, (it.kind, &it.cause), &shared, &mut visits);
+            // The stand-in is a switch too.
+            reviewed.is_cut_short |= visits <= engine.network().switch_slots();
             let shared = it.headers.to(shared);
             let spared = spared.iter().filter_map(|part| shared.and(part));
             reviewed.excused.extend(spared.map(|headers| Accepted::new(it.cause.clone(), headers)));

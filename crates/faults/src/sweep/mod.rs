@@ -88,6 +88,9 @@ const LOGGING_US: u64 = 1_000_000;
 pub struct Sweep {
     debts: Debts,
     has_gap: bool,
+    /// Retention has dropped the steps that would bring an acceptance back.
+    #[serde(default)]
+    has_lost_a_lapse: bool,
     /// The tables are audited as they were here.
     pub at: Position,
     /// What is found is dated so.
@@ -155,7 +158,7 @@ pub struct Swept {
     pub too_complex: Vec<String>,
     /// Retention has dropped steps that no sweep had read. What they lost everywhere is unknown.
     pub has_gap: bool,
-    /// The steps lost too much to work out what of it had been delivered.
+    /// It took too long to work out what had been delivered, or was expected.
     #[serde(default)]
     pub is_unsure: bool,
     /// The faults within the steps' own destinations, for root causes whose lists are cut short.
@@ -216,7 +219,7 @@ impl Sweep {
             debts = Debts::default();
         }
         let oldest = ledger.oldest();
-        debts.lapsed.retain(|it| it.since >= oldest);
+        let has_lost_a_lapse = debts.lapsed.extract_if(.., |it| it.since < oldest).count() > 0;
         let has_gap = debts.swept < oldest;
         (debts.load, debts.swept) = (load, debts.swept.max(oldest).min(at));
         let verdicts = Verdicts::read(ledger, network, debts.swept, at)?;
@@ -235,6 +238,7 @@ impl Sweep {
         Ok(Self {
             debts,
             has_gap,
+            has_lost_a_lapse,
             at,
             now_ms,
             waivers,

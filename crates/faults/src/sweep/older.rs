@@ -26,11 +26,12 @@ pub(super) struct Candidate {
 }
 
 /// Takes out of each candidate the headers that had one of its causes before its own header did.
+/// Says whether its visits were enough.
 pub(super) async fn exclude(
     source: &mut Source<'_, impl Supplier>,
     (window, from): (&Window, Position),
     candidates: &mut [Candidate],
-) -> Result<(), Unsupplied> {
+) -> Result<bool, Unsupplied> {
     let mut onsets = BTreeMap::<(Position, bool), BTreeMap<String, Vec<usize>>>::new();
     for (index, candidate) in candidates.iter_mut().enumerate() {
         for Onset { position, cause, was_latent } in candidate.onsets.drain(..) {
@@ -38,7 +39,7 @@ pub(super) async fn exclude(
         }
     }
     if onsets.is_empty() {
-        return Ok(());
+        return Ok(true);
     }
     let scope = scope_of(candidates, onsets.values().flat_map(|it| it.values().flatten()));
     let (mut engine, mut visits) = (source.engine(scope, from, window).await?, MOST_VISITS);
@@ -61,7 +62,7 @@ pub(super) async fn exclude(
         }
         stand_in::apply(&mut engine, &placed.step);
     }
-    Ok(())
+    Ok(visits >= engine.network().switch_slots())
 }
 
 fn scope_of<'a>(all: &[Candidate], indices: impl IntoIterator<Item = &'a usize>) -> Scope {

@@ -176,6 +176,8 @@ pub(super) async fn sweep(
     let losing = intersection(&losing, &scope);
     // A witness that is left out may have shown a mistake inside an expected fault.
     let is_unsure = sweep.verdicts.is_cut_short && !accepted.is_empty()
+        || sweep.has_lost_a_lapse
+        || acceptances.is_unsure
         || said.values().any(|it| !it.lost.unknown.ranges().is_empty());
     let vrfs = (0..network.vrf_slots() as u32).map(|it| network.vrf_name(VrfId(it)).clone());
     Ok(Swept {

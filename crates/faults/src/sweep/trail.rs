@@ -19,6 +19,10 @@ use super::acceptance::Expectation;
 use super::debts::{Headers, Overlap, Shut, fields_of};
 use super::ranges::host_of;
 
+/// Stands among an overlap's digests while headers break its intent unalike, if they didn't before. Some
+/// that no trail follows then still have the mistake.
+const UNALIKE: u64 = 0;
+
 /// One header on its way through the steps.
 pub(super) struct Trail {
     pub header: Header,
@@ -183,7 +187,12 @@ impl Trail {
     /// Ends the suspensions whose unexpected findings are all gone.
     fn resume(&mut self, before: Option<&Sight>, after: &Sight, step: Option<Position>) {
         for (overlap, _) in &mut self.suspended {
-            let standing = after.digests(after.findings_of(overlap.topic()));
+            let mut standing = after.digests(after.findings_of(overlap.topic()));
+            if !standing.is_empty()
+                && overlap.intent.as_ref().is_some_and(|it| !after.alike.contains(it))
+            {
+                standing.insert(UNALIKE);
+            }
             overlap.unexpected.retain(|it| standing.contains(it));
         }
         for (overlap, meant) in self.suspended.extract_if(.., |it| it.0.unexpected.is_empty()) {
@@ -242,6 +251,11 @@ impl Trail {
                     self.meant.insert(cause, own);
                 }
             }
+            for (overlap, _) in
+                self.suspended.iter_mut().filter(|it| is_worse && it.0.topic() == topic)
+            {
+                overlap.unexpected.remove(&UNALIKE);
+            }
             // An intent has one root cause, however it is broken. What the step adds is meant once the rest is gone.
             let is_unmeant = !self.meant.contains_key(&faults[0].cause)
                 && self.suspended.iter().all(|it| it.0.topic() != topic);
@@ -275,7 +289,9 @@ impl Trail {
             };
             let joined = before.faults.iter().filter(is_joined);
             for (cause, meant) in joined.filter_map(|it| self.meant.remove_entry(&it.cause)) {
-                self.suspended.push((overlap(Some(cause), unexpected()), meant));
+                let mut all = unexpected();
+                all.extend(intent.filter(|it| before.alike.contains(*it)).map(|_| UNALIKE));
+                self.suspended.push((overlap(Some(cause), all), meant));
             }
         } else {
             let counted = if self.is_owed { &before.faults } else { &before.listed };

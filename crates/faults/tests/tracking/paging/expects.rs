@@ -28,6 +28,38 @@ fn each_port_that_a_mistake_denies_pages_beside_an_expected_break() {
 }
 
 #[test]
+fn so_does_the_middle_of_a_range_whose_ends_are_mended() {
+    Fabric::new().play(|play| {
+        let intent =
+            json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[0]}});
+        play.scene.world.declare(&intent);
+        play.mean("leaf2", [route(RACKS[0], "deny".into())], expect(Kind::Intent, RACKS[0]));
+        for ports in [[80, 90], [81, 89], [84, 86]] {
+            let matching = json!({"dst": RACKS[0], "dport": ports});
+            play.change("leaf3", [filter("f", matching, "deny".into())]);
+        }
+        play.assert_pages(RACKS[0]);
+        play.change("leaf3", [unfilter("f")]);
+        play.assert_silent();
+    });
+}
+
+#[test]
+#[should_panic(expected = "10.1.1.0/24: {}")]
+fn known_issue_so_does_it_beside_an_expected_black_hole() {
+    let fabric = Fabric::new().and("leaf3", via(RACKS[0], &["up2"]));
+    fabric.play(|play| {
+        let null = [route(RACKS[0], "discard".into())];
+        play.mean("spine1", null, expect(Kind::BlackHole, RACKS[0]));
+        for ports in [[80, 90], [84, 86]] {
+            let matching = json!({"dst": RACKS[0], "dport": ports});
+            play.change("leaf3", [filter("f", matching, json!({"ports": ["up1"]}))]);
+        }
+        play.assert_pages(RACKS[0]);
+    });
+}
+
+#[test]
 fn an_expected_break_is_silent_once_an_older_one_is_mended_for_all_ports() {
     for has_another in [false, true] {
         Fabric::new().play(|play| {

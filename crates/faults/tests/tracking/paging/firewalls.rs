@@ -62,7 +62,35 @@ fn routes_that_are_lost_behind_a_deny_page_once_it_is_lifted() {
 }
 
 #[test]
-fn so_they_do_if_a_permit_was_taken_away() {
+fn so_does_a_translation_unless_it_was_retired() {
+    for is_meant in [false, true] {
+        Fabric::new().with_vip().play(|play| {
+            play.change("leaf2", [fence(VIP)]);
+            if is_meant {
+                play.mean("leaf2", [unroute(VIP)], expect(Kind::BlackHole, VIP));
+            }
+            play.withdraw_everywhere(VIP);
+            play.assert_silent();
+            play.change("leaf2", [unfilter("fence")]);
+            assert_eq!(play.pages_for(VIP).is_empty(), is_meant);
+            play.mend();
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "203.0.113.7/32: {}")]
+fn known_issue_so_does_one_that_goes_while_its_server_is_denied() {
+    Fabric::new().with_vip().play(|play| {
+        play.change("leaf1", [fence(RACKS[0])]);
+        play.withdraw_everywhere(VIP);
+        play.change("leaf1", [unfilter("fence")]);
+        play.assert_pages(VIP);
+    });
+}
+
+#[test]
+fn a_deny_that_a_permit_no_longer_hides_is_a_fence_too() {
     let permit =
         json!({"op": "set_filter", "id": "all", "priority": 2, "match": {}, "action": "permit"});
     Fabric::new().and("leaf1", fence(RACKS[0])).and("leaf1", permit).play(|play| {

@@ -349,6 +349,19 @@ fn an_expected_break_for_one_port_is_silent_after_three_overlapping_outages() {
 }
 
 #[test]
+fn so_is_an_expected_fault_for_one_port_in_a_sweep_with_no_new_step() {
+    check(397, false).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "a needless page")]
+fn known_issue_ports_that_a_firewall_always_denied_are_never_critical() {
+    for seed in [263, 564, 781] {
+        check(seed, true).unwrap();
+    }
+}
+
+#[test]
 fn a_translated_address_pages_beside_overlapping_faults() {
     for seed in [566, 696, 877, 955] {
         check(seed, false).unwrap();

@@ -3,11 +3,12 @@
 use hopcheck_cluster::reads;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::Ledger;
-use hopcheck_model::{Expect, Fault, Header, Key, Kind, Match, Scope, Step, VrfId};
+use hopcheck_model::{Edit, Expect, Fault, Header, Key, Kind, Match, Scope, Step, SwitchId, VrfId};
 use hopcheck_oracle::{Finding, Site};
 use serde_json::{Value, json};
 
 use super::cases::Scene;
+use super::fabric::expect;
 use super::many::{ALL, overlap, subnets, with_subnets, with_subnets_in};
 use super::overlaps::{filter, unfilter};
 use super::world::{SWITCHES, World, headers, route};
@@ -99,9 +100,7 @@ fn an_expected_loop_is_silent_after_an_overlap_although_its_prefixes_have_a_newe
     assert_ne!(scene.settle(), 0, "another entry comes to the older loop");
 }
 
-#[test]
-#[should_panic = "it was expected"]
-fn an_expected_fault_is_silent_after_an_overlap_that_outlasts_the_history() {
+fn overlapped_beyond_the_history() -> Scene {
     let mut scene = overlap(with_subnets_in(Scene::forgetful(), &subnets(2600)), true);
     let (ledger, mistake) = (scene.world.ledger(), scene.world.ledger().head().position);
     while ledger.oldest() <= mistake {
@@ -113,7 +112,62 @@ fn an_expected_fault_is_silent_after_an_overlap_that_outlasts_the_history() {
     }
     assert_ne!(scene.settle(), 0, "the mistake stands");
     scene.world.submit("tor1", vec![unfilter("all"), unfilter("few")]);
-    assert_eq!(scene.settle(), 0, "it was expected");
+    scene
+}
+
+#[test]
+#[should_panic = "it was expected"]
+fn an_expected_fault_is_silent_after_an_overlap_that_outlasts_the_history() {
+    assert_eq!(overlapped_beyond_the_history().settle(), 0, "it was expected");
+}
+
+#[test]
+fn until_it_is_a_warning_says_that_its_page_may_be_needless() {
+    let mut scene = overlapped_beyond_the_history();
+    scene.settle();
+    assert!(scene.leader.is_unchecked);
+}
+
+#[test]
+fn so_one_does_if_it_shares_too_many_prefixes_with_a_newer_fault() {
+    let mut scene = with_subnets(&subnets(600));
+    let spare = |it: u32| Edit::AddSwitch {
+        id: SwitchId(4 + it),
+        name: format!("spare{it}").into(),
+        transit: true,
+        u_turns: true,
+    };
+    scene.world.edit((0..1000).map(spare).collect(), Vec::new());
+    let mut scene = overlap(scene, true);
+    lose_on_purpose(&mut scene, "tor2", ALL);
+    assert!(!scene.leader.is_unchecked);
+    scene.world.submit("tor1", vec![unfilter("all"), unfilter("few")]);
+    scene.settle();
+    // Those steps were too much to replay as well, and that warning is over by then.
+    scene.now_ms += 20 * 60_000;
+    scene.world.submit("spine2", vec![route("192.0.2.0/24", "deny".into())]);
+    assert_ne!(scene.settle(), 0, "the page that the warning is about");
+    assert!(scene.leader.is_unchecked);
+}
+
+#[test]
+#[should_panic = "both were expected"]
+fn known_issue_two_expected_breaks_of_one_intent_are_silent_after_an_overlap() {
+    let mut scene = with_subnets(&subnets(2600));
+    scene.world.declare(&json!({"id": "all", "must": "reach", "match": {"dst": ALL}}));
+    let deny = |port: &str| {
+        let mut own = filter(port, json!({"dst": ALL}), "deny".into());
+        own["ports"] = json!([port]);
+        vec![own]
+    };
+    let meant = || Some(expect(Kind::Intent, ALL));
+    scene.world.submit_with("tor1", deny("h"), meant());
+    assert_eq!(scene.settle(), 0);
+    scene.world.submit("tor1", deny("h2"));
+    assert_ne!(scene.settle(), 0);
+    scene.world.submit_with("tor2", deny("h"), meant());
+    scene.world.submit("tor1", vec![unfilter("h2")]);
+    assert_eq!(scene.settle(), 0, "both were expected");
 }
 
 /// By the oracle, the black holes of each rack that loses the header at a switch.
