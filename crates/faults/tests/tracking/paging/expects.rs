@@ -52,7 +52,7 @@ fn known_issue_so_does_it_beside_an_expected_black_hole() {
         let null = [route(RACKS[0], "discard".into())];
         play.mean("spine1", null, expect(Kind::BlackHole, RACKS[0]));
         for ports in [[80, 90], [84, 86]] {
-            let matching = json!({"dst": RACKS[0], "dport": ports});
+            let matching = json!({"vrf": "default", "dst": RACKS[0], "dport": ports});
             play.change("leaf3", [filter("f", matching, json!({"ports": ["up1"]}))]);
         }
         play.assert_pages(RACKS[0]);
