@@ -47,6 +47,27 @@ def test_a_failed_install_is_undone(client: Client) -> None:
     assert (client.show("tor1"), client.cut().seqs["tor1"]) == (before, 2)
 
 
+def test_a_deploy_confirms_no_inverse_of_a_change_that_another_has_seen_installed(
+    cluster: Cluster, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    fetch, states = Gateways.fetch, []
+
+    def meddle(own: Gateways, method: str, path: str, *more: Any) -> Any:
+        last = json.loads(cluster.run("cut", *server, "--json"))["seqs"].get("tor1")
+        if last == 1 and "wait" in path:
+            cluster.run("confirm", *server, "tor1", "1")
+        elif last == 2 and "changes" in path:
+            monkeypatch.undo()
+            states.append(client.wait("tor1", 2).state)
+            client.confirm("tor1", 2)
+        return fetch(own, method, path, *more)
+
+    server = ["--server", cluster.server]
+    monkeypatch.setattr(Gateways, "fetch", meddle)
+    assert client.deploy({"switch": "tor1", "ops": DRAIN["ops"]}, lambda _: None).seq == 3
+    assert states == ["clear"]
+
+
 def test_a_seq_from_before_a_restore_is_not_used_in_the_new_log(tmp_path: Path) -> None:
     cluster, config = Cluster(tmp_path), ["--config", "cluster/cluster.toml"]
     with ExitStack() as running, Client(cluster.server) as client:

@@ -287,7 +287,7 @@ async fn report(
             }
             fetched = async { fetch.as_mut().expect("it is set").await }, if fetch.is_some() => {
                 fetch = None;
-                let Fetched { network: latest, last_seq, changes, is_whole, claim: last_claim, awaited, blindness } = fetched;
+                let Fetched { network: latest, last_seq, changes, is_whole, claim: last_claim, awaited, rollbacks, blindness } = fetched;
                 claim.must_stand(&settings.switch, last_claim)?;
                 if let Some(latest) = latest {
                     // Tables hold ids, which an edit of the network may have renumbered.
@@ -299,7 +299,7 @@ async fn report(
                 }
                 let now_us = clock.time_us(std::time::Instant::now());
                 reporter.handle_read(last_seq, &changes, is_whole, now_us);
-                reporter.handle_awaited(&awaited, now_us);
+                reporter.handle_pending(&awaited, &rollbacks, now_us);
                 blindness.held.into_iter().for_each(|it| reporter.handle_held(it));
                 if blindness.needs_resync {
                     reporter.handle_resync_needed();

@@ -22,6 +22,8 @@ pub struct Fetched {
     pub claim: Option<AgentClaim>,
     /// The switch's changes whose senders have waited for them and still have time, in order.
     pub awaited: Vec<Seq>,
+    /// Its pending inverses, in order.
+    pub rollbacks: Vec<Seq>,
     pub blindness: Blindness,
 }
 
@@ -107,8 +109,10 @@ pub async fn fetch(
             true => blindness(client, switch).await,
             false => Blindness::default(),
         };
-        let (claim, awaited) = (recorded.claim, recorded.awaited.into_iter().map(Seq).collect());
-        Ok(Fetched { network, last_seq, changes, is_whole, claim, awaited, blindness })
+        let [awaited, rollbacks] =
+            [recorded.awaited, recorded.rollbacks].map(|it| it.into_iter().map(Seq).collect());
+        let claim = recorded.claim;
+        Ok(Fetched { network, last_seq, changes, is_whole, claim, awaited, rollbacks, blindness })
     };
     persist("this switch's changes", attempt).await
 }

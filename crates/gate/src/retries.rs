@@ -150,12 +150,12 @@ impl<T: Clone> Gate<T> {
     }
 
     fn take_resent(&mut self, copy: Resent<T>, undoing: Option<Undoing>, view: &View<T>) {
-        if let Some(&Undoing { position, .. }) =
-            undoing.as_ref().filter(|it| !it.sequels.is_empty())
-        {
+        if let Some(&Undoing { position, .. }) = undoing.as_ref() {
             // A file's next step is sent only once this one is known to be recorded.
             let ack = |tag: &T| Action::Tell(tag.clone(), Answer::Acked(position));
             self.out.actions.extend(copy.asker.tags().iter().map(ack));
+        }
+        if undoing.as_ref().is_some_and(|it| !it.sequels.is_empty()) {
             let why = "waits for the later line that has replaced it to be sent again too";
             self.tell_if_crowded(copy.asker.tags(), why);
         }

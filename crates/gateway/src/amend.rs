@@ -89,10 +89,12 @@ impl Questions {
         let request =
             Request::Changes { switch: request.switch.into(), after: request.after.map(Seq) };
         let response = self.ask(request, |network, replies| {
-            let mut awaited = Vec::new();
+            let (mut awaited, mut rollbacks) = (Vec::new(), Vec::new());
             replies.into_iter().find_map(|reply| {
-                if let Reply::Awaited(seqs) = &reply {
-                    awaited.extend(seqs.iter().map(|it| it.0));
+                match &reply {
+                    Reply::Awaited(seqs) => awaited.extend(seqs.iter().map(|it| it.0)),
+                    Reply::Rollbacks(seqs) => rollbacks.extend(seqs.iter().map(|it| it.0)),
+                    _ => {}
                 }
                 let Reply::Changes { last, changes, claim } = reply else { return None };
                 let lines =
@@ -100,6 +102,7 @@ impl Questions {
                 Some(ChangesResponse {
                     last_seq: last.0,
                     awaited: std::mem::take(&mut awaited),
+                    rollbacks: std::mem::take(&mut rollbacks),
                     changes: lines
                         .map(|lines| JsonLines { lines, continues: false })
                         .filter(|it| it.encoded_len() <= MOST_REPLY_BYTES),

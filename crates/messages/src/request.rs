@@ -172,6 +172,8 @@ pub enum Reply {
     /// From format 2, this comes ahead of [`Reply::Changes`]: the switch's pending changes, if any, whose
     /// senders have waited for them and still have time.
     Awaited(Vec<Seq>),
+    /// Likewise, its pending inverses.
+    Rollbacks(Vec<Seq>),
 }
 
 /// The final verdict of one change, or of a step that belongs to no switch. The changes of an

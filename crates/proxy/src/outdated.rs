@@ -1,4 +1,5 @@
-//! Watches the cluster for what outdates a record: an edit, a lost log, or another sender's change.
+//! Watches the cluster for what outdates a record: an edit, a lost log, another sender's change, or an
+//! overdue one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +31,8 @@ struct Status {
     restores: Vec<Restore>,
     position: Position,
     blind_spots: HashSet<BlindSpot>,
+    #[serde(default)]
+    overdue: Vec<(Name, Seq)>,
 }
 
 #[derive(Clone, PartialEq, Deserialize)]
@@ -122,6 +125,11 @@ impl<'a> Lookout<'a> {
         let blind =
             new.filter(|it| it.cause != "stale").filter_map(|it| self.records.get(&it.switch));
         blind.for_each(|it| it.note_outdated());
+        // A report that repeats a gated change accounts for its `seq`, but confirms nothing.
+        for (switch, seq) in &self.last.overdue {
+            let record = self.records.get(switch).filter(|it| *seq <= it.last_seq());
+            record.into_iter().for_each(|it| it.note_outdated());
+        }
         let Cut { seqs } =
             serde_json::from_str(&self.cluster.client.cut(self.last.position).await?)?;
         for (name, seq) in seqs {

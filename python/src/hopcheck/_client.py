@@ -236,10 +236,8 @@ class Client:
             if clearance.state in ("clear", "confirmed"):
                 self._tell("confirm", switch, seq, log)
                 return _not_undone(verdict)
-            inverse = self._take_back(switch, seq, log)
-            if clearance.state == "not_pending" and inverse.seq is not None:
-                # The cluster can't know that the change was never installed.
-                self._tell("confirm", switch, inverse.seq, log)
+            # The switch may have it from elsewhere, so nothing confirms its inverse.
+            self._take_back(switch, seq, log)
             # Others that were told the same may have yet to undo theirs.
             time.sleep(random.uniform(1, 2) * _RETRY_S * 2**tries)
         raise Error(f"the change was never clear to install: {clearance.detail or clearance.state}")
@@ -271,10 +269,9 @@ class Client:
             self._logs.note([inverse], log)
         return inverse
 
-    def _take_back(self, switch: str, seq: int, log: Log) -> Verdict:
+    def _take_back(self, switch: str, seq: int, log: Log) -> None:
         if (inverse := self._undo(switch, seq, log, not_installed=True)).result == "refused":
             raise Error(f"{switch} seq {seq} isn't installed, nor undone: {inverse.reason}")
-        return inverse
 
     def _tell(
         self, name: str, switch: str, seq: int, log: Log | None, wait_s: float = math.inf

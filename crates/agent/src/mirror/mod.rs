@@ -13,7 +13,7 @@ mod used_ids;
 
 use std::collections::BTreeSet;
 
-use hopcheck_model::{Change, Hook, Match, Name, Op, Seq, Tables, Unmodelled};
+use hopcheck_model::{Change, Hook, Match, Name, Op, Seq, Tables, UndoNote, Unmodelled};
 
 use self::pending::{PendingValues, Value};
 use self::shuts::ExpectedShuts;
@@ -86,18 +86,24 @@ impl Mirror {
                 return;
             }
         }
+        let is_an_inverse = change.meta.as_ref().and_then(UndoNote::of).is_some();
         // A local prefix is only ever declared, so no router shows one.
         let keyed = ops.iter().filter_map(|op| Some((Key::of(op)?, op)));
         for (key, op) in keyed.filter(|it| !matches!(it.0, Key::Local(_))) {
-            self.end(&key);
+            let undone = self.end(&key).filter(|it| {
+                is_an_inverse && it.op != *op && matches!(key, Key::Route(..) | Key::Port(_))
+            });
             if change.time_us.is_some() {
                 continue;
             }
             if let Key::Filter(id) = &key {
                 self.used_ids.forget(id);
             }
-            if !self.has_tables || self.own_value(&key) != *op {
-                self.pending.insert(key, op.clone(), change.seq, deadline_us);
+            if !self.has_tables || undone.is_some() || self.own_value(&key) != *op {
+                self.pending.insert(key.clone(), op.clone(), change.seq, deadline_us);
+                if let Some(undone) = undone {
+                    self.pending.note_undone(key, undone.op, now_us);
+                }
                 self.shuts.handle_pending(op, change);
             } else {
                 self.pending.note_reasserted(op, change.seq, now_us);
@@ -125,6 +131,11 @@ impl Mirror {
     /// Takes the changes, in order, whose senders have waited for them and still have time.
     pub fn handle_awaited(&mut self, awaited: &[Seq], now_us: i64) {
         self.pending.handle_awaited(awaited, now_us);
+    }
+
+    /// Takes the inverses, in order, that are pending.
+    pub fn handle_rollbacks(&mut self, rollbacks: &[Seq]) {
+        self.pending.handle_rollbacks(rollbacks);
     }
 
     /// Takes what the router has done before its tables have been reported.
@@ -182,12 +193,19 @@ impl Mirror {
         let mut written = ops;
         if !self.pending.is_empty() {
             written.retain(|op| {
-                let pending = Key::of(op).and_then(|key| {
-                    self.pending.note_written(&key, op, time_us);
-                    self.end_at(&key, time_us)
-                });
-                pending.is_none_or(|it| it.op != *op)
+                let Some(key) = Key::of(op) else { return true };
+                if self.pending.take_undone_install(&key, op, time_us) {
+                    return false;
+                }
+                self.pending.note_written(&key, op, time_us);
+                self.end_at(&key, time_us).is_none_or(|it| it.op != *op)
             });
+        }
+        for (key, op) in self.pending.take_comparable(time_us) {
+            if self.own_value(&key) == op {
+                self.pending.note_value_reasserted(&key, time_us);
+                self.end(&key);
+            }
         }
         let filters = self.pending.of_filters().take_while(|_| ends_filters).map(|it| it.0.clone());
         written.extend(self.give_up(filters.collect(), time_us));

@@ -5,6 +5,9 @@
 //!
 //! A value that the router has already is **reasserted**. No install of it can be seen, so its change isn't
 //! confirmed while a sender that waited for it has time left.
+//!
+//! An inverse may be read before the install of its change is seen. So where it replaces a pending value,
+//! it is compared with the router only once that is known up to the reading.
 
 use std::collections::BTreeMap;
 
@@ -30,6 +33,16 @@ pub struct PendingValues {
     reasserting: BTreeMap<Seq, i64>,
     /// Those that the router has shown whole while an earlier one was pending.
     pub shown_early: Vec<Seq>,
+    /// For some of the keys of `writers`.
+    undone: BTreeMap<Key, UndoneValue>,
+}
+
+/// What an inverse has replaced, and the router may have installed before that was read.
+struct UndoneValue {
+    op: Op,
+    read_us: i64,
+    /// The cluster allows for that install, so it takes no report.
+    is_inverse_pending: bool,
 }
 
 struct PendingChange {
@@ -41,6 +54,8 @@ struct PendingChange {
     shown: usize,
     /// When the first showed, if some are for the same packets.
     torn_us: Option<i64>,
+    /// It is an inverse, and the router has since been seen to install some of what it undoes.
+    is_needed: bool,
 }
 
 pub struct Value {
@@ -130,11 +145,44 @@ impl PendingValues {
             has_run_out: false,
             shown: 0,
             torn_us: None,
+            is_needed: false,
             count: 0,
         };
         let change = self.changes.entry(seq).or_insert_with(new);
         change.count += 1;
         change.values.insert(key, Value { op, doubt: None });
+    }
+
+    /// The key's value, which was read at this time, is an inverse's and has replaced this one.
+    pub fn note_undone(&mut self, key: Key, op: Op, read_us: i64) {
+        self.undone.insert(key, UndoneValue { op, read_us, is_inverse_pending: false });
+    }
+
+    pub fn handle_rollbacks(&mut self, pending: &[Seq]) {
+        for (key, undone) in &mut self.undone {
+            undone.is_inverse_pending = pending.binary_search(&self.writers[key]).is_ok();
+        }
+    }
+
+    /// Whether this write is the install of a value whose inverse is pending, and stays so.
+    pub fn take_undone_install(&mut self, key: &Key, op: &Op, time_us: i64) -> bool {
+        if !self.undone.get(key).is_some_and(|it| it.is_inverse_pending && it.op == *op) {
+            return false;
+        }
+        self.undone.remove(key);
+        let inverse = self.changes.get_mut(&self.writers[key]).expect("a writer has a value");
+        // Nothing tells any more whether the router has had only a part of the undone change.
+        if !std::mem::replace(&mut inverse.is_needed, true) && inverse.has_overlapping_values() {
+            inverse.torn_us = Some(time_us);
+        }
+        true
+    }
+
+    /// The inverses' values that can be compared with the router's, once those are known up to this time.
+    pub fn take_comparable(&mut self, time_us: i64) -> Vec<(Key, Op)> {
+        let keys = self.undone.extract_if(.., |_, it| it.read_us < time_us).map(|it| it.0);
+        keys.map(|key| (key.clone(), self.changes[&self.writers[&key]].values[&key].op.clone()))
+            .collect()
     }
 
     /// Call this for each of the router's writes, before its key's value is removed.
@@ -161,6 +209,7 @@ impl PendingValues {
 
     pub fn remove(&mut self, key: &Key) -> Option<Value> {
         let seq = self.writers.remove(key)?;
+        self.undone.remove(key);
         let change = self.changes.get_mut(&seq).expect("a writer has a value");
         let value = change.values.remove(key);
         if change.values.is_empty() {

@@ -85,9 +85,11 @@ impl Reporter {
         }
     }
 
-    /// Takes the rest of a reading: the changes, in order, whose senders have waited and still have time.
-    pub fn handle_awaited(&mut self, awaited: &[Seq], now_us: i64) {
+    /// Takes the rest of a reading, each in order: the changes whose senders have waited and still have
+    /// time, and the pending inverses.
+    pub fn handle_pending(&mut self, awaited: &[Seq], rollbacks: &[Seq], now_us: i64) {
         self.mirror.handle_awaited(awaited, now_us);
+        self.mirror.handle_rollbacks(rollbacks);
     }
 
     /// Whether the reports under way are as true after these changes, which have taken their `seq`.

@@ -53,6 +53,11 @@ impl Leader {
         self.gating.gate.installs.awaited(switch)
     }
 
+    /// As [`Installs::rollbacks`](hopcheck_gate::Installs::rollbacks).
+    pub fn pending_rollbacks(&self, switch: SwitchId) -> Vec<Seq> {
+        self.gating.gate.installs.rollbacks(switch)
+    }
+
     /// As [`Installs::needs_whole_inverse`](hopcheck_gate::Installs::needs_whole_inverse).
     pub fn needs_whole_inverse(&self, switch: SwitchId, seq: Seq) -> Option<bool> {
         self.gating.gate.installs.needs_whole_inverse(switch, seq)

@@ -142,6 +142,12 @@ impl<T> Installs<T> {
         self.backlog.is_none().then(|| awaited.map(|it| it.seq).collect())
     }
 
+    /// The switch's pending inverses.
+    pub fn rollbacks(&self, switch: SwitchId) -> Vec<Seq> {
+        let pending = self.table.of_switch(switch, 0..=u64::MAX).map(|id| &self.table.get(id).1);
+        pending.filter(|it| it.facts.is_rollback).map(|it| it.seq).collect()
+    }
+
     /// Whether the change's inverse must write all its rules, even those whose recorded values stay.
     /// `None` while a new leader is finding out.
     pub fn needs_whole_inverse(&self, switch: SwitchId, seq: Seq) -> Option<bool> {

@@ -116,6 +116,20 @@ fn a_gated_file_whose_later_step_replaces_an_earlier_can_be_sent_again_and_finis
 }
 
 #[test]
+fn a_retry_tells_of_the_recorded_steps_behind_one_that_has_been_overwritten() {
+    let cluster = Cluster::fabric(&[]);
+    let reroute = |step, tor, dst, port| line(step, tor, 0, &[route(dst, &[port])]);
+    let file = reroute(1, "tor1", "10.1.2.0/24", "up1") + &reroute(2, "tor2", "10.1.1.0/24", "up1");
+    let first = send(&cluster, false, Some("mine"), &file);
+    send(&cluster, false, Some("theirs"), &reroute(1, "tor1", "10.1.2.0/24", "up2"));
+    for over_http in [false, true] {
+        let again = send(&cluster, over_http, Some("mine"), &file);
+        assert_eq!((&again[0]["result"], &again[1]), (&json!("refused"), &first[1]));
+    }
+    assert_eq!(seqs(&cluster), [2, 1, 0, 0]);
+}
+
+#[test]
 fn each_step_of_a_file_has_the_whole_deadline() {
     let cluster = Cluster::fabric(&[]);
     for (switch, gate) in [("tor1", "&if_safe=true"), ("tor2", "")] {

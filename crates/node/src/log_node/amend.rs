@@ -72,10 +72,14 @@ pub async fn changes(
         claim = serving.read(move |ledger| claim_at(ledger, switch, seq)).await?;
     }
     if after.is_some() && serving.node.transport.releases().format() >= Format::SECOND {
-        let awaited =
-            serving.leadership.until(move |leader| leader.awaited_installs(switch)).await?;
+        let (awaited, rollbacks) = (serving.leadership)
+            .until(move |it| Some((it.awaited_installs(switch)?, it.pending_rollbacks(switch))))
+            .await?;
         if !awaited.is_empty() {
             serving.send(Reply::Awaited(awaited)).await?;
+        }
+        if !rollbacks.is_empty() {
+            serving.send(Reply::Rollbacks(rollbacks)).await?;
         }
     }
     serving.send(Reply::Changes { last, changes, claim }).await

@@ -62,6 +62,7 @@ impl Turn<'_> {
         else {
             if !is_idle {
                 record.keep_expected(&caller.origin);
+                record.note_missed(sent_at);
             }
             return self.lose_track();
         };

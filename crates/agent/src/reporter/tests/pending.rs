@@ -51,6 +51,42 @@ fn but_it_is_not_confirmed_while_its_sender_may_be_installing_it() {
     }
 }
 
+/// The agent reads the inverse before it takes in what the router did.
+fn undone_unseen(is_pending: bool) -> (Scene, Seq) {
+    let mut scene = Scene::new();
+    scene.gate(&[null(0)]);
+    scene.settle();
+    let inverse = scene.undo(&[added(0)]);
+    scene.rollbacks.extend(is_pending.then_some(inverse));
+    scene.reporter.handle_last_seq(inverse);
+    assert!(scene.sent().is_empty() && scene.reporter.installed() < inverse);
+    (scene, inverse)
+}
+
+#[test]
+fn an_inverse_awaits_its_install_although_it_is_read_before_that_of_its_change_is_seen() {
+    let (mut scene, inverse) = undone_unseen(true);
+    scene.write(null(0));
+    assert!(scene.settle().is_empty() && scene.reporter.installed() < inverse);
+    scene.write(added(0));
+    assert!(scene.settle().is_empty() && scene.reporter.installed() == inverse);
+}
+
+#[test]
+fn but_that_install_is_reported_if_the_cluster_awaits_no_inverse_or_if_it_comes_later() {
+    for is_later in [false, true] {
+        let (mut scene, inverse) = undone_unseen(is_later);
+        if is_later {
+            scene.observe(Vec::new(), false);
+            scene.observe(Vec::new(), false);
+            assert!(scene.settle().is_empty() && scene.wait().is_empty());
+            assert_eq!(scene.reporter.installed(), inverse);
+        }
+        scene.write(null(0));
+        assert_eq!(scene.settle(), [[null(0)]]);
+    }
+}
+
 #[test]
 fn a_value_that_a_restore_has_lost_is_not_pending_any_more() {
     let mut scene = Scene::new();

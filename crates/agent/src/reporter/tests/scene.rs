@@ -1,7 +1,7 @@
 //! A reporter, its router, and a log that takes a `seq` only once.
 
 use hopcheck_feeds::claim_filters;
-use hopcheck_model::{Action, Family, Filter, Match, Prefix, Stage, Tables, VrfId};
+use hopcheck_model::{Action, Family, Filter, Match, Meta, Prefix, Stage, Tables, VrfId};
 
 use super::super::*;
 
@@ -50,6 +50,8 @@ pub struct Scene {
     pub readings: usize,
     /// The changes whose senders have waited, and still have time.
     pub awaited: Vec<Seq>,
+    /// The inverses that the cluster takes to be pending.
+    pub rollbacks: Vec<Seq>,
 }
 
 impl Scene {
@@ -58,7 +60,8 @@ impl Scene {
         let reporter = reporter(Seq(0), Mirror::new(Tables::default(), WITHIN_US), 64);
         let mut router = Tables::from_iter(&[added(0)]);
         claim_filters(&mut router);
-        Scene { reporter, router, log: Vec::new(), now_us: 0, readings: 0, awaited: Vec::new() }
+        let (log, now_us, readings, awaited, rollbacks) = Default::default();
+        Scene { reporter, router, log, now_us, readings, awaited, rollbacks }
     }
 
     /// The router has route 0, and its agent is quiet.
@@ -117,12 +120,20 @@ impl Scene {
         self.last_seq()
     }
 
+    /// Records this as the inverse of the last change.
+    pub fn undo(&mut self, ops: &[Op]) -> Seq {
+        let note = format!(r#"{{"undoes": {}, "overtaken": 0}}"#, self.last_seq());
+        let seq = self.gate(ops);
+        self.log.last_mut().unwrap().meta = Some(Meta::parse(&note).unwrap());
+        seq
+    }
+
     /// Answers the reading that is due, if any is.
     pub fn read(&mut self) -> bool {
         let Some(DueReading { after, .. }) = self.reporter.poll_fetch() else { return false };
         let changes = &self.log[self.log.partition_point(|it| it.seq <= after)..];
         self.reporter.handle_read(self.last_seq(), changes, after <= self.last_seq(), self.now_us);
-        self.reporter.handle_awaited(&self.awaited, self.now_us);
+        self.reporter.handle_pending(&self.awaited, &self.rollbacks, self.now_us);
         self.readings += 1;
         true
     }

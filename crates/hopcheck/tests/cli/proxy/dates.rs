@@ -80,3 +80,39 @@ fn a_safe_change_that_may_have_ended_a_loop_before_a_slow_answer_is_unchecked() 
         watched(&lab).into_iter().find(|it| is_it(it) && it["unchecked"] == true)
     });
 }
+
+#[test]
+fn the_time_that_a_resync_stands_for_is_unchecked() {
+    for restarts in [false, true] {
+        let (mut lab, mut controller) = lab("late_write_ms = 0");
+        lab.await_trust();
+        let before = lab.cluster.run("cut", &[], "").json()[0]["seqs"]["spine1"].as_u64();
+        lab.pause_gateways();
+        if restarts {
+            lab.start_proxy("late_write_ms = 0");
+            controller = lab.controller(11);
+        } else {
+            // These are more than the proxy keeps.
+            controller.insert(SPINE1, [route("10.1.2.0/25", "t2")]);
+            for _ in 0..500 {
+                for via in ["drop", "t2"] {
+                    controller.write(SPINE1, &[(Modify, route("10.1.2.0/25", via))]).unwrap();
+                }
+            }
+        }
+        for port in ["t1", "t2"] {
+            assert_eq!(controller.codes(SPINE1, &[(Modify, route(RACK2, port))]), [Code::Ok]);
+            // The loop has to outlast the clock error.
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+        ["gateway1", "gateway2"].iter().for_each(|it| lab.cluster.signal(it, Signal::SIGCONT));
+        let resync = eventually("it has resynced", || {
+            let changes = super::changes_after(&lab.cluster, "spine1", before?);
+            changes.into_iter().find(|it| it["resync"] == true)?["seq"].as_u64()
+        });
+        eventually("watch says so", || {
+            let is_it = |it: &Value| it["switch"] == "spine1" && it["seq"].as_u64() >= Some(resync);
+            watched(&lab).into_iter().find(|it| is_it(it) && it["unchecked"] == true)
+        });
+    }
+}

@@ -168,6 +168,30 @@ fn anothers_change_is_taken_back_once_its_time_is_over() {
 }
 
 #[test]
+fn a_gated_change_that_its_switch_has_told_of_does_not_stay_overdue() {
+    let fabric = Fabric::new();
+    let shown = fabric.cluster.run("show", &["tor1"], "").json();
+    let mut ops = shown.iter().flat_map(|it| it["ops"].as_array().unwrap());
+    let mut op = ops.find(|it| it["dst"] == "10.1.1.0/24").unwrap().clone();
+    op["dst"] = "10.1.1.0/25".into();
+    let gated = json!({"switch": "tor1", "ops": [op]}).to_string();
+    let passed = eventually("the gate passes it", || {
+        let mut verdicts = fabric.cluster.run("submit", &["--if-safe", "-"], &gated).json();
+        verdicts.pop_if(|it| it["recorded"] == true)
+    });
+    fabric.cluster.run("wait", &["tor1", &passed["seq"].to_string()], "").exits(0);
+    fabric.tor1.publish(route("10.1.1.0/25", 2));
+    // Its time has to run out first.
+    std::thread::sleep(std::time::Duration::from_secs(30));
+    eventually("the proxy has said what the switch has", || {
+        let later = super::changes_after(&fabric.cluster, "tor1", passed["seq"].as_u64()?);
+        later.into_iter().find(|it| it["resync"] == true)
+    });
+    assert!(fabric.cluster.status()["overdue"][0].is_null());
+    assert!(fabric.cluster.run("show", &["tor1"], "").stdout.contains("10.1.1.0/25"));
+}
+
+#[test]
 fn a_backlog_that_comes_in_bursts_is_not_vouched_for() {
     let (fabric, is_over) = (Fabric::new(), &std::sync::atomic::AtomicBool::new(false));
     let (tor1, order) = (fabric.tor1.clone(), std::sync::atomic::Ordering::Relaxed);
