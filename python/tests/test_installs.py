@@ -50,7 +50,8 @@ def test_a_failed_install_is_undone(client: Client) -> None:
 def test_a_deploy_confirms_no_inverse_of_a_change_that_another_has_seen_installed(
     cluster: Cluster, client: Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    fetch, states = Gateways.fetch, []
+    fetch = Gateways.fetch
+    states: list[str] = []
 
     def meddle(own: Gateways, method: str, path: str, *more: Any) -> Any:
         last = json.loads(cluster.run("cut", *server, "--json"))["seqs"].get("tor1")

@@ -29,8 +29,10 @@ fn simulated_switches_replace_no_rules_but_a_simulations() {
     let left = json!({"switch": "tor1", "seq": 1, "ops": ops, "meta": {"simulated": true}});
     cluster.submit(&left.to_string()).exits(0);
     assert!(!is_refused());
-    eventually("its own resync says that it is simulated", || {
-        let latest = cluster.run("history", &["--switch", "tor1"], "").json().swap_remove(0);
-        (latest["meta"] == json!({"proxy": "resync", "simulated": true})).then_some(())
+    eventually("its own resync, and what follows that, say that they are simulated", || {
+        let all = cluster.run("history", &["--switch", "tor1"], "").json();
+        let resync = json!({"proxy": "resync", "simulated": true});
+        let later = &all[..all.iter().position(|it| it["meta"] == resync)?];
+        later.iter().all(|it| it["meta"]["simulated"] == true).then_some(())
     });
 }
