@@ -89,11 +89,12 @@ impl Questions {
         let request =
             Request::Changes { switch: request.switch.into(), after: request.after.map(Seq) };
         let response = self.ask(request, |network, replies| {
-            let (mut awaited, mut rollbacks) = (Vec::new(), Vec::new());
+            let (mut awaited, mut rollbacks, mut rewritten_into) = (Vec::new(), Vec::new(), false);
             replies.into_iter().find_map(|reply| {
                 match &reply {
                     Reply::Awaited(seqs) => awaited.extend(seqs.iter().map(|it| it.0)),
                     Reply::Rollbacks(seqs) => rollbacks.extend(seqs.iter().map(|it| it.0)),
+                    Reply::RewrittenInto => rewritten_into = true,
                     _ => {}
                 }
                 let Reply::Changes { last, changes, claim } = reply else { return None };
@@ -103,6 +104,7 @@ impl Questions {
                     last_seq: last.0,
                     awaited: std::mem::take(&mut awaited),
                     rollbacks: std::mem::take(&mut rollbacks),
+                    rewritten_into,
                     changes: lines
                         .map(|lines| JsonLines { lines, continues: false })
                         .filter(|it| it.encoded_len() <= MOST_REPLY_BYTES),

@@ -174,6 +174,8 @@ pub enum Reply {
     Awaited(Vec<Seq>),
     /// Likewise, its pending inverses.
     Rollbacks(Vec<Seq>),
+    /// Likewise, if one of the changes writes a route for an address that a rewrite gives packets.
+    RewrittenInto,
 }
 
 /// The final verdict of one change, or of a step that belongs to no switch. The changes of an

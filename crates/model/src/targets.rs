@@ -234,6 +234,14 @@ impl Targets {
         }
     }
 
+    /// Whether a single address in the prefix is a target, in any VRF, as that of a translation or a tunnel is.
+    pub fn has_an_address_in(&self, dst: Prefix) -> bool {
+        self.prefixes.values().any(|all| {
+            let mut inside = all.range(dst..).take_while(|it| dst.covers(**it));
+            inside.any(|it| it.length() == it.family().width())
+        })
+    }
+
     /// The keys, in a network with this many VRFs.
     pub fn scope(&self, vrf_slots: usize) -> Scope {
         let ranges = |it: Target| it.vrfs(vrf_slots).map(move |vrf| KeyRange::of(vrf, it.dst));

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use hopcheck_model::Op;
+use hopcheck_model::{Op, Seq};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
 
-use crate::aft::{Aft, Held, Written};
+use crate::aft::{Aft, Held, Unconfirmed, Written};
 use crate::config::{Aliases, Config};
 use crate::gnmi::{Notification, SubscribeResponse, Target};
 use crate::grpc::{Messages, decode};
@@ -37,10 +37,15 @@ type Change = (i64, Vec<Op>);
 struct Told {
     aft: Aft,
     is_synced: bool,
-    /// The first reading's latest timestamp. `None` if no later notification is held against that.
-    read_ns: Option<i64>,
+    /// The first reading's latest timestamp.
+    read_ns: i64,
+    /// A notification that is older than that counts as news, until another reading tells.
+    is_afresh: bool,
+    unconfirmed: Unconfirmed,
     /// Some of the switch's states weren't reported, so the record needs a resync.
     has_gap: bool,
+    /// That is more than the states before the record's first.
+    has_missed: bool,
     held: Held,
     /// The last notification was read late, so more may be waiting at the switch.
     is_behind: bool,
@@ -50,9 +55,9 @@ impl Collector {
     pub async fn follow(self) {
         let (record, mut is_afresh) = (&self.record, false);
         loop {
-            drop(record.settle().await);
+            let is_first = record.settle().await.is_ok_and(|last| last == Seq(0));
             record.set_horizon(Instant::now() - self.config.gnmi_delay(), None);
-            let ended = self.subscribe(is_afresh).await;
+            let ended = self.subscribe(is_first, is_afresh).await;
             is_afresh = ended.is_ok();
             let Err(failure) = ended else { continue };
             record.note_doubt();
@@ -74,21 +79,22 @@ impl Collector {
     /// a notification has come too late to be put in order.
     ///
     /// One that is older than the first reading may be outdated by it or not, depending on when the switch
-    /// stamps that. Another reading tells. A busy switch always has some, so then they count as news.
-    async fn subscribe(&self, is_afresh: bool) -> Result<(), Status> {
+    /// stamps that. Another reading tells. A busy switch always has some, so then they count as news,
+    /// and a reading beside the subscription checks just those.
+    async fn subscribe(&self, is_first: bool, is_afresh: bool) -> Result<(), Status> {
         let (record, delay) = (&self.record, self.config.gnmi_delay());
         let (vrfs, ports) = (self.config.vrfs.clone(), self.ports.clone());
         let names = Names { network: record.cluster.network(), vrfs, ports };
         let aft = Aft::new(record.switch.clone(), names, self.config.gnmi_ignored.clone());
-        let mut responses = match self.open(&aft.paths(true)).await {
-            Err(refusal) if is_about_a_path(&refusal) => self.open(&aft.paths(false)).await,
-            opened => opened,
-        }?;
+        let mut responses = self.open_for(&aft).await?;
         let mut told = Told {
             aft,
             is_synced: false,
-            read_ns: (!is_afresh).then_some(i64::MIN),
+            read_ns: i64::MIN,
+            is_afresh,
+            unconfirmed: Unconfirmed::default(),
             has_gap: true,
+            has_missed: !is_first,
             held: Held::default(),
             is_behind: false,
         };
@@ -103,12 +109,12 @@ impl Collector {
         };
         let listen = async {
             let (mut is_quiet, mut listening_since) = (false, Instant::now());
+            let mut read_again_at = Instant::now();
             while told.aft.names.follow(&record.switch, record.cluster.network()) {
                 let pause = if is_quiet { LOOK_EVERY } else { LEAST_PAUSE };
                 let response = timeout(pause, responses.try_next()).await;
                 is_quiet = response.is_err();
                 if let Ok(response) = response {
-                    let ended = || Status::unavailable("the switch has ended it");
                     if !told.handle(decode(&response?.ok_or_else(ended)?)?, delay)? {
                         break;
                     }
@@ -120,8 +126,18 @@ impl Collector {
                     is_quiet && (!told.is_behind || it > listening_since + delay / 2)
                 });
                 self.report(&mut told).await?;
-                if let Some(until) = heard_until.filter(|_| !told.has_gap) {
-                    record.set_horizon(until - delay, told.held.earliest_us());
+                if told.unconfirmed.needs_reading() {
+                    self.read_again(&mut told).await?;
+                    (read_again_at, told.is_behind) = (Instant::now(), true);
+                    listening_since = read_again_at;
+                }
+                match heard_until.filter(|_| !told.has_gap) {
+                    Some(until) if told.unconfirmed.is_empty() => {
+                        record.set_horizon(until - delay, told.held.earliest_us());
+                    }
+                    // A change that explains the difference would have come, and been let go.
+                    Some(until) if until > read_again_at + 2 * delay => break,
+                    _ => {}
                 }
             }
             record.note_doubt();
@@ -130,6 +146,26 @@ impl Collector {
         tokio::select! {
             ended = probe => ended,
             ended = listen => ended,
+        }
+    }
+
+    async fn read_again(&self, told: &mut Told) -> Result<(), Status> {
+        let mut responses = self.open_for(&told.aft).await?;
+        loop {
+            let response: SubscribeResponse =
+                decode(&responses.try_next().await?.ok_or_else(ended)?)?;
+            response.update.iter().for_each(|it| told.unconfirmed.handle_read(it));
+            if response.sync_response {
+                told.unconfirmed.finish_reading();
+                return Ok(());
+            }
+        }
+    }
+
+    async fn open_for(&self, aft: &Aft) -> Result<Messages, Status> {
+        match self.open(&aft.paths(true)).await {
+            Err(refusal) if is_about_a_path(&refusal) => self.open(&aft.paths(false)).await,
+            opened => opened,
         }
     }
 
@@ -148,8 +184,11 @@ impl Collector {
                 drop(record.settle().await);
             }
             told.has_gap |= record.needs_reading() || !record.can_report();
-            for (time_us, ops) in changes.iter().filter(|it| !told.has_gap && !it.1.is_empty()) {
-                record.report_at(*time_us, &told.aft.names.network, ops);
+            for (time_us, ops) in changes.iter().filter(|it| !it.1.is_empty()) {
+                match told.has_gap {
+                    true => told.has_missed = true,
+                    false => record.report_at(*time_us, &told.aft.names.network, ops),
+                }
             }
         }
         told.has_gap |= record.needs_reading();
@@ -164,9 +203,12 @@ impl Collector {
         if !record.can_report() {
             drop(record.settle().await);
         }
+        record.note_doubt();
         let Some(reading) = record.begin_reading() else { return Ok(()) };
         // It counts from now, so it has all that has come.
-        told.apply_held()?;
+        if told.apply_held()? | std::mem::take(&mut told.has_missed) {
+            record.note_missed_since_horizon();
+        }
         told.aft.take_change();
         record.finish_reading(reading, &told.aft.names.network, told.aft.rules().iter(), false);
         told.has_gap = false;
@@ -177,6 +219,10 @@ impl Collector {
     }
 }
 
+fn ended() -> Status {
+    Status::unavailable("the switch has ended it")
+}
+
 fn is_about_a_path(refusal: &Status) -> bool {
     matches!(refusal.code(), Code::Unimplemented | Code::NotFound | Code::InvalidArgument)
 }
@@ -185,11 +231,11 @@ impl Told {
     /// Says whether it has come in time.
     fn handle(&mut self, response: SubscribeResponse, delay: Duration) -> Result<bool, Status> {
         if response.sync_response && !std::mem::replace(&mut self.is_synced, true) {
-            self.held = Held::after(self.read_ns);
+            self.held = Held::after((!self.is_afresh).then_some(self.read_ns));
         }
         let Some(notification) = response.update else { return Ok(true) };
         if !self.is_synced {
-            self.read_ns = self.read_ns.map(|it| it.max(notification.timestamp_ns));
+            self.read_ns = self.read_ns.max(notification.timestamp_ns);
             return self.apply(notification).map(|()| true);
         }
         let timestamp = Duration::from_nanos(notification.timestamp_ns.max(0) as u64);
@@ -219,17 +265,25 @@ impl Told {
         Ok(Some([(first_ns / 1000, unfinished), (last_ns / 1000, self.aft.take_change())]))
     }
 
-    /// Applies all that are held, with no report.
-    fn apply_held(&mut self) -> Result<(), Status> {
+    /// Applies all that are held, with no report. Says whether there were any.
+    fn apply_held(&mut self) -> Result<bool, Status> {
+        let has_any = self.held.earliest_us().is_some();
         self.held.release(Instant::now(), Duration::ZERO);
         while let Some(notification) = self.held.pop_released() {
             self.apply(notification)?;
         }
-        Ok(())
+        Ok(has_any)
     }
 
     fn apply(&mut self, notification: Notification) -> Result<(), Status> {
-        self.has_gap |= self.aft.handle(notification).map_err(Status::unimplemented)?;
+        if self.is_synced && notification.timestamp_ns < self.read_ns {
+            self.unconfirmed.handle_older(&notification);
+        } else {
+            self.unconfirmed.handle_newer(&notification);
+        }
+        let has_skipped = self.aft.handle(notification).map_err(Status::unimplemented)?;
+        self.has_gap |= has_skipped;
+        self.has_missed |= has_skipped && self.is_synced;
         Ok(())
     }
 }

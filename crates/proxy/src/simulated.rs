@@ -41,7 +41,8 @@ pub struct Switches {
 struct Telemetry {
     told: Vec<Bytes>,
     /// These follow the next subscriber's first reading.
-    overtaken: Vec<Bytes>,
+    overtaken: Vec<(usize, Bytes)>,
+    readings: usize,
     subscribers: Vec<mpsc::UnboundedSender<Bytes>>,
 }
 
@@ -161,15 +162,22 @@ impl Switches {
     }
 
     pub fn publish_after_first_reading(&self, notification: Notification) {
+        self.publish_after_reading(1, notification);
+    }
+
+    /// Only the subscription with this number gets it, and no reading has it.
+    pub fn publish_after_reading(&self, number: usize, notification: Notification) {
         let told = encode(&SubscribeResponse { update: Some(notification), sync_response: false });
-        self.telemetry.lock().overtaken.push(told);
+        self.telemetry.lock().overtaken.push((number, told));
     }
 
     fn subscribe(&self) -> Messages {
         let (mut telemetry, (subscriber, news)) =
             (self.telemetry.lock(), mpsc::unbounded_channel());
         telemetry.subscribers.push(subscriber);
-        let overtaken = std::mem::take(&mut telemetry.overtaken);
+        telemetry.readings += 1;
+        let overtaken = telemetry.overtaken.iter().filter(|it| it.0 == telemetry.readings);
+        let overtaken = Vec::from_iter(overtaken.map(|it| it.1.clone()));
         let so_far = [
             &telemetry.told[..],
             &[encode(&SubscribeResponse { update: None, sync_response: true })],

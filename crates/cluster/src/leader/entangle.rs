@@ -5,11 +5,16 @@
 
 use std::sync::Arc;
 
-use hopcheck_model::Step;
+use hopcheck_model::{Prefix, Step};
 
 use super::Leader;
 
 impl Leader {
+    /// Whether a rewrite gives packets an address in this prefix.
+    pub fn rewrites_into(&self, dst: Prefix) -> bool {
+        self.targets.has_an_address_in(dst)
+    }
+
     /// For a step that is being placed.
     pub(super) fn entangle(&mut self, step: &mut Arc<Step>) {
         let entangled = self.targets.note_step(step);

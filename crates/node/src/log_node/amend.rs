@@ -72,9 +72,21 @@ pub async fn changes(
         claim = serving.read(move |ledger| claim_at(ledger, switch, seq)).await?;
     }
     if after.is_some() && serving.node.transport.releases().format() >= Format::SECOND {
-        let (awaited, rollbacks) = (serving.leadership)
-            .until(move |it| Some((it.awaited_installs(switch)?, it.pending_rollbacks(switch))))
+        let ops = changes.iter().flatten().flat_map(|it| &it.ops);
+        let routes: std::sync::Arc<[_]> = ops.filter_map(|op| Some(op.route()?.1)).collect();
+        let (awaited, rollbacks, is_rewritten_into) = (serving.leadership)
+            .until(move |it| {
+                let is_rewritten_into = routes.iter().any(|&dst| it.rewrites_into(dst));
+                Some((
+                    it.awaited_installs(switch)?,
+                    it.pending_rollbacks(switch),
+                    is_rewritten_into,
+                ))
+            })
             .await?;
+        if is_rewritten_into {
+            serving.send(Reply::RewrittenInto).await?;
+        }
         if !awaited.is_empty() {
             serving.send(Reply::Awaited(awaited)).await?;
         }

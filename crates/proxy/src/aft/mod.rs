@@ -7,6 +7,7 @@ mod order;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod unconfirmed;
 mod written;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use hopcheck_model::{Name, Op, Tables};
 use self::meaning::{Groups, Meaning};
 pub use self::order::Held;
 use self::tree::{Key, Kind, Tree};
+pub use self::unconfirmed::Unconfirmed;
 pub use self::written::Written;
 use crate::gnmi::{Edit, Notification};
 use crate::names::Names;

@@ -14,17 +14,24 @@ const COARSE_NS: i64 = 10_000_000;
 #[derive(Default)]
 pub struct Written(BTreeMap<Vec<String>, Option<String>>);
 
+/// Each path with its value, in order. `None` is a deletion.
+pub(super) fn edits_of(
+    notification: &Notification,
+) -> impl Iterator<Item = (Vec<String>, Option<String>)> {
+    notification.clone().into_edits().map(|(path, edit)| {
+        let steps = path.elems.iter().flat_map(|it| [Some(it.name.clone()), it.key()]);
+        let value = match edit {
+            Edit::Set { value, .. } => Some(value.unwrap_or_default()),
+            Edit::Delete => None,
+        };
+        (Vec::from_iter(steps.flatten()), value)
+    })
+}
+
 impl Written {
     /// Adds it, unless it overwrites an earlier one.
     pub fn admit(&mut self, notification: &Notification) -> bool {
-        let edits = BTreeMap::from_iter(notification.clone().into_edits().map(|(path, edit)| {
-            let steps = path.elems.iter().flat_map(|it| [Some(it.name.clone()), it.key()]);
-            let value = match edit {
-                Edit::Set { value, .. } => Some(value.unwrap_or_default()),
-                Edit::Delete => None,
-            };
-            (Vec::from_iter(steps.flatten()), value)
-        }));
+        let edits = BTreeMap::from_iter(edits_of(notification));
         let fits = !edits.iter().any(|(path, value)| self.contradicts(path, value));
         // At one instant, a deletion and then an update are a replacement.
         let may_be_replaced =

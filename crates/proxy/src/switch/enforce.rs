@@ -24,6 +24,10 @@ pub const WRITE_WITHIN: Duration = Duration::from_secs(12);
 pub const TRIES: u32 = 8;
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// A change that is clear has this long to spare, beside a write.
+const ASK_WITHIN: Duration = Duration::from_secs(12);
+const ANY_ORDER: &str = "packets may see these updates in any order, which hopcheck can't judge; \
+                         use DATAPLANE_ATOMIC or CONTINUE_ON_ERROR";
 /// Clients may cap a call's trailers at 8 KB.
 const WITNESS_BYTES: usize = 2000;
 
@@ -163,16 +167,26 @@ impl Turn<'_> {
         {
             return fail_all(updates.len(), index, problem);
         }
-        if request.atomicity() == Atomicity::RollbackOnError && !commute(mirror, updates) {
-            return Err(Status::unimplemented(
-                "packets may see these updates in any order, which hopcheck can't judge; use DATAPLANE_ATOMIC or CONTINUE_ON_ERROR",
-            ));
+        let is_unordered = request.atomicity() == Atomicity::RollbackOnError && updates.len() > 1;
+        if is_unordered && !commute(mirror, updates) {
+            return Err(Status::unimplemented(ANY_ORDER));
         }
         let gated =
             match self.gate_until_clear(caller, |mirror| mirror.preview(writes.clone())).await {
                 Ok(gated) => gated,
                 Err(stop) => return self.stop_whole(stop, caller, request).await,
             };
+        // Only now that it is clear can no rewrite come in before it.
+        if let Some((seq, inverse)) = gated.as_ref().filter(|it| is_unordered && it.1.len() > 1) {
+            match self.is_rewritten_into(*seq).await {
+                Ok(false) => {}
+                Ok(true) => {
+                    self.undo(*seq, inverse);
+                    return Err(Status::unimplemented(ANY_ORDER));
+                }
+                Err(stop) => return self.stop_whole(stop, caller, request).await,
+            }
+        }
         let answer = self.switch.forward(caller, caller.message.clone(), WRITE_WITHIN).await;
         match (applied(request, &answer), gated) {
             (None, _) => self.lose_track(),
@@ -183,6 +197,17 @@ impl Turn<'_> {
             }
         }
         answer
+    }
+
+    /// Whether a packet may meet one of the change's routes after it has been given another address.
+    async fn is_rewritten_into(&mut self, seq: Seq) -> Result<bool, Stop> {
+        let record = &self.switch.record;
+        let deadline = self.switch.shared.config.deadline().min(ASK_WITHIN);
+        let ask = record.cluster.client.changes_and_claim(&record.switch, Some(Seq(seq.0 - 1)));
+        match timeout(deadline, ask).await {
+            Ok(Ok(recorded)) => Ok(recorded.rewritten_into),
+            _ => Err(self.give_up()),
+        }
     }
 
     async fn stop_whole(
@@ -341,9 +366,8 @@ fn commute(mirror: &mut Mirror, updates: &[Parsed]) -> bool {
     let [ops, _] = mirror.preview(updates.iter().filter_map(|it| it.write.clone()).collect());
     // A packet that comes back to the switch may have another VRF.
     let prefixes: Option<Vec<_>> = ops.iter().map(|it| Some(it.route()?.1)).collect();
-    updates.len() == 1
-        || prefixes.is_some_and(|mut prefixes| {
-            prefixes.sort_unstable();
-            prefixes.is_sorted_by(|dst, next| !dst.covers(*next))
-        })
+    prefixes.is_some_and(|mut prefixes| {
+        prefixes.sort_unstable();
+        prefixes.is_sorted_by(|dst, next| !dst.covers(*next))
+    })
 }

@@ -42,8 +42,7 @@ fn routes_for_one_prefix_in_two_vrfs_do_not_commute() {
 
 /// spine1 translates one address into another, and sends the packet back.
 #[test]
-#[should_panic(expected = "a packet meets both")]
-fn known_issue_nor_do_routes_that_a_packet_meets_before_and_after_a_translation() {
+fn nor_do_routes_that_a_packet_meets_before_and_after_a_translation() {
     let (mut lab, _) = lab("");
     (lab.proxy, lab.unproxied) = (None, Some("spine1"));
     lab.cluster.run("switch retire", &["spine1", "--reason=by hand"], "").exits(0);
@@ -62,4 +61,7 @@ fn known_issue_nor_do_routes_that_a_packet_meets_before_and_after_a_translation(
     controller.atomicity = Atomicity::RollbackOnError;
     let both = [(Insert, route("10.9.0.1/32", "up1")), (Insert, route("10.1.1.7/32", "h"))];
     assert_eq!(controller.write(TOR1, &both), Err(Code::Unimplemented), "a packet meets both");
+    let apart = [(Insert, route("10.1.1.8/32", "h")), (Insert, route("10.1.1.9/32", "h"))];
+    assert_eq!(controller.codes(TOR1, &apart), [Code::Ok; 2]);
+    assert!(!lab.cluster.run("show", &["tor1"], "").stdout.contains("10.1.1.7"));
 }

@@ -117,7 +117,11 @@ fn skipped_states_leave_a_gap_and_a_switch_is_blind_while_silent_and_unmodelled_
     let mut coalesced = route(RACK2, 0);
     coalesced.updates[0].duplicates = 1;
     fabric.tor1.publish(coalesced);
-    assert_eq!(fabric.verdicts(3), ["tor1 4 safe"]);
+    assert_eq!(fabric.verdicts(4), ["tor1 4 safe", "tor1 5 safe"]);
+    eventually("watch says that they were skipped", || {
+        let all = fabric.cluster.run("watch", &["--from=3", "--until=4"], "").json();
+        all.into_iter().find(|it| it["seq"] == 5 && it["unchecked"] == true)
+    });
 
     let _silence = fabric.tor1.stall_reads();
     eventually("only it is blind", || {
@@ -125,7 +129,7 @@ fn skipped_states_leave_a_gap_and_a_switch_is_blind_while_silent_and_unmodelled_
         (spots[0]["switch"] == "tor1" && spots[1].is_null()).then_some(())
     });
     fabric.power = None;
-    assert!(fabric.changes(5)[3..].iter().all(|it| it["ops"][1]["op"] == "set_unmodelled"));
+    assert!(fabric.changes(6)[4..].iter().all(|it| it["ops"][1]["op"] == "set_unmodelled"));
 }
 
 /// So many milliseconds later than another.
@@ -257,6 +261,20 @@ fn an_older_notification_does_not_overwrite_the_first_reading() {
     fabric.tor1.publish(route("10.1.1.0/25", 2));
     eventually("all is recorded", || {
         fabric.cluster.run("show", &["tor1"], "").stdout.contains("10.1.1.0/25").then_some(())
+    });
+    let flags = ["--from", "tor1", "--dst", "10.1.2.9"];
+    assert!(fabric.cluster.run("trace", &flags, "").stdout.contains("spine2"));
+}
+
+#[test]
+fn nor_does_it_stay_in_place_of_the_second() {
+    let older = route(RACK2, 0);
+    let fabric = Fabric::starting_with(|tor1| {
+        (1..=2).for_each(|number| tor1.publish_after_reading(number, older.clone()));
+    });
+    eventually("it has been taken for news, and the switch read again", || {
+        let changes = super::changes_after(&fabric.cluster, "tor1", 0).into_iter();
+        changes.skip_while(|it| it["meta"]["proxy"] != "gNMI").find(|it| it["resync"] == true)
     });
     let flags = ["--from", "tor1", "--dst", "10.1.2.9"];
     assert!(fabric.cluster.run("trace", &flags, "").stdout.contains("spine2"));
