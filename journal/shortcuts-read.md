@@ -121,7 +121,13 @@ Networks were built against only the [58 guards](exactness.md#the-58-planted-bug
 | `doubt`, `blind` | A header that meets no unmodelled rule or blind switch fares as modelled. | Premises are reviewed when rules near them change. | K44: an `expect` covered other kinds. |
 | `intents` | An intent can break only within its range. A longer class breaks it only from a switch with a longer route. | Ranges are worked out again when a step may widen them. The second needs no rewrites. | |
 | `overlay`, `diff`, `meet`, `together`, `moved` | A step bears only on what it touches, and on the preimages of that. | A shard mirrors all targets of its rewrites. | |
+| rewind `gather`, `net`, `replay`, `reach` | Operations on other headers commute with those that are taken back, and only the last write of a key counts. | All writes of a key are picked, or none. Each switch's order is kept. | |
+| `rewrites`, `backfill`, `premises` | A header that nothing rewrites meets only the steps that touch it. | The history has the rewrites that have since gone. Each limit widens. | |
+| `inert`, `plan`, `window` | A step's place can't matter if all that its packets can come to is idle. | "The same links" are the rule's ports, and not the live ones, which a peer's step could alter. A spent budget calls the step unchecked. | |
+| `doubts`, `lagging`, `leads`, `blockers` | A witness is firm if no unordered step or stale switch bears on it. A second look needs only the addresses of steps that were placed since. | A lost topic has everything judged again. | |
 
-**Not read:** `rewind`, but for a glance at `inert`; and the engine's `walk` (but for `gains`), `sets` and `store`. The comparison holds the last three against the from-scratch checker.
+`rewind` was read once through, and nothing was run against it. Its arguments about clocks deserve a slower reading.
+
+**Not read:** the engine's `walk` (but for `gains`), `sets` and `store`, which the comparison holds against the from-scratch checker.
 
 The second judging has caught a planted bug only [in a simulated fleet](bugs/second-judging-skips-changes.md), as a late finding. Nobody has seen its alert fire in a real cluster.
