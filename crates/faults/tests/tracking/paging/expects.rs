@@ -28,6 +28,24 @@ fn each_port_that_a_mistake_denies_pages_beside_an_expected_break() {
 }
 
 #[test]
+fn an_expected_break_is_silent_once_an_older_one_is_mended_for_all_ports() {
+    for has_another in [false, true] {
+        Fabric::new().play(|play| {
+            let intent =
+                json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[0]}});
+            play.scene.world.declare(&intent);
+            play.change("leaf3", [route(RACKS[0], "deny".into())]);
+            let other = filter("f", json!({"dst": RACKS[0], "dport": 443}), "deny".into());
+            play.change("spine1", Vec::from_iter(has_another.then_some(other)));
+            play.mean("leaf2", [route(RACKS[0], "deny".into())], expect(Kind::Intent, RACKS[0]));
+            play.assert_pages(RACKS[0]);
+            play.change("leaf3", [up(RACKS[0])]);
+            assert_eq!(play.pages_for(RACKS[0]).is_empty(), !has_another);
+        });
+    }
+}
+
+#[test]
 fn traffic_that_comes_to_an_expected_null_route_by_way_of_another_fault_pages() {
     let fabric = Fabric::new().and("leaf2", via(RACKS[0], &["up1"]));
     let fabric =
@@ -82,12 +100,28 @@ fn a_route_that_is_not_back_after_an_expected_shut_pages() {
 }
 
 #[test]
-#[should_panic(expected = "10.1.1.0/24: {}")]
-fn known_issue_so_does_one_that_is_not_back_after_an_expected_shut_of_its_link() {
+fn so_does_one_that_is_not_back_after_an_expected_shut_of_its_link() {
     Fabric::new().play(|play| {
         play.mean("spine1", port("d1", false), expect(Kind::BlackHole, RACKS[0]));
         play.change("spine1", [unroute(RACKS[0])]);
         play.change("spine1", port("d1", true));
         play.assert_pages(RACKS[0]);
+    });
+}
+
+#[test]
+fn but_only_once_both_ends_are_up_and_the_route_has_had_its_time() {
+    Fabric::new().play(|play| {
+        play.mean("spine1", port("d1", false), expect(Kind::BlackHole, AGGREGATE));
+        play.change("leaf1", port("up1", false));
+        play.change("spine1", [unroute(RACKS[0])]);
+        play.change("spine1", port("d1", true));
+        play.assert_silent();
+        play.scene.leader.fail_over();
+        play.scene.world.submit("leaf1", port("up1", true));
+        play.scene.round();
+        assert_eq!(play.scene.leader.paged.len(), 0);
+        play.assert_pages(RACKS[0]);
+        play.mend();
     });
 }
