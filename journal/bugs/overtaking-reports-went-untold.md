@@ -14,3 +14,5 @@ The gate and the reviewer share `unchecked_lines`.
 **Test.** In fleet's `pending.rs`: `so_is_one_that_was_waiting_for_its_turn…`, `a_crowd_of_them_is_counted_with_its_positions`, and two more cases of `so_it_is_once…`.
 
 **Cost.** More `unchecked` lines, for reports that overlap a change which is pending on an agent's switch. These loops get no witness.
+
+After this fix, fixes7 (2) found that a new leader took an ended gated change for an untimed report. It now reads the step's stamp. The test is `a_new_leader_takes_no_gated_change…`, which we didn't run without that mend.

@@ -6,6 +6,7 @@ use std::ops::{ControlFlow, RangeInclusive};
 use hopcheck_gate::{LookedUp, Lookup};
 use hopcheck_ledger::{Error, Ledger, Query, Record};
 use hopcheck_model::{Inventory, Position, Scope, Step, UnknownPorts, Verdict};
+use hopcheck_order::Stamp;
 
 use crate::undoings::{lines_ahead, undoings};
 
@@ -41,14 +42,14 @@ pub fn for_gate(ledger: &Ledger, lookup: Lookup) -> Result<LookedUp, Error> {
 fn visit_steps(
     ledger: &Ledger,
     positions: RangeInclusive<Position>,
-    visit: &mut dyn FnMut(Position, &Step),
+    visit: &mut dyn FnMut(Position, &Step, Option<Stamp>),
 ) -> Result<bool, Error> {
     let _held = ledger.hold_history();
     let (after, oldest) = (Position(positions.start().0 - 1), ledger.oldest());
     for placed in ledger.steps(after.max(oldest)) {
         match placed {
             Ok(placed) if placed.position > *positions.end() => break,
-            Ok(placed) => visit(placed.position, &placed.step),
+            Ok(placed) => visit(placed.position, &placed.step, placed.stamp),
             Err(Error::NotRetained { .. }) => return Ok(false),
             Err(error) => return Err(error),
         }

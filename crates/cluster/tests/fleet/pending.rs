@@ -463,6 +463,22 @@ fn so_is_one_that_was_waiting_for_its_turn_when_the_gate_passed_that_change() {
 }
 
 #[test]
+fn a_new_leader_takes_no_gated_change_for_one_of_them() {
+    let mut lab = Lab::new();
+    assert!(lab.gates("s1", &out_of(A, "host")));
+    lab.says.last_seq = Seq(2);
+    assert!(lab.gates("s2", &out_of(A, "host")));
+    let inverse = format!(r#"{{"op": "delete_route", "dst": "{A}"}}"#);
+    lab.world.submit(lab.world.change("s2", r#""seq": 2, "meta": {"undoes": 1},"#, &[&inverse]));
+    lab.s2_says.last_seq = Seq(2);
+    lab.ticks(2 * SECOND);
+    lab.world.replace_leader_after(0);
+    lab.ticks(SECOND);
+    let notices = lab.world.ledger.notices(Position(1), 0, 9).unwrap().into_iter();
+    assert_eq!(notices.filter(|it| it.notice.unchecked).count(), 0);
+}
+
+#[test]
 fn a_crowd_of_them_is_counted_with_its_positions() {
     let mut lab = Lab::new();
     assert!(lab.gates("s1", &out_of(A, "host")));

@@ -12,6 +12,7 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use hopcheck_model::{Footprint, Position, Seq, Step, SwitchId};
+use hopcheck_order::{Stamp, Timing};
 use serde::{Deserialize, Serialize};
 
 use super::change::{Facts, PendingInstall, Setback};
@@ -259,7 +260,7 @@ impl InheritedInstalls {
         self,
         mut read: impl FnMut(
             RangeInclusive<Position>,
-            &mut dyn FnMut(Position, &Step),
+            &mut dyn FnMut(Position, &Step, Option<Stamp>),
         ) -> Result<bool, E>,
     ) -> Result<InstallTable, E> {
         let (mut table, mut stored) = (InstallTable::default(), self.stored());
@@ -291,7 +292,7 @@ impl InheritedInstalls {
                 let mut known = None;
                 if table.overdue.len() < MOST_READ {
                     // It can do without, whatever the reason.
-                    _ = read(position..=position, &mut |_, step| {
+                    _ = read(position..=position, &mut |_, step, _| {
                         let own = step.changes.get(index as usize);
                         known = own.filter(|it| it.ops.len() <= MOST_READ).map(PendingInstall::of);
                     });
@@ -323,7 +324,7 @@ impl InheritedInstalls {
                 table.unread.extend(table.id_of(switch, seq).map(|id| (switch, id)));
             }
         };
-        let mut replay = |position, step: &Step| {
+        let mut replay = |position, step: &Step, stamp: Option<Stamp>| {
             add_named_before(position, &mut table);
             if position <= through {
                 table.handle_stored_step(position, step, |id| stored.contains_key(&id));
@@ -336,6 +337,7 @@ impl InheritedInstalls {
             let own = ChangeId::first_at(position)..ChangeId::first_at(position.next());
             if Some(position) > self.overtaking_told
                 && table.timed.len() < overtaking::MOST_OPEN
+                && stamp.is_some_and(|it| it.timing != Timing::Gated)
                 && table.changes.range(own.clone()).next().is_none()
                 && let Some(report) = TimedReport::of(position, step)
             {
