@@ -8,15 +8,16 @@
 The next leader to last heard a backlog of 16 s, took it for slow clocks at once, and stamped 1,213 changes `Lagging`. Untimed changes of ports lay inside that lag.
 Only a restart of sources that had been level waited for a backlog to drain. 0.7.0 has the same rule, so none of the second session's fixes was to blame.
 
-**Fix.** A change that would be stamped with a doubt waits while the lag is watched: for a quarter of it, or 2 s, from when a leader first hears a source, and while the lag then
-shrinks by 250 ms in each 2 s, for 30 s at most. Slewing is slower than that.
+**Fix.** None yet. We tried to hold such changes while their lag shrinks:
 
-Our first try waited 2 s whatever the lag, and beside sources that measure too. Six of truth's tests of slow clocks failed.
-By reading, the wait widened the spans in which those changes can't be ordered.
+1. For 2 s from when a source is first heard, and on while it gains. Six of truth's tests of slow clocks failed.
+2. For a quarter of the lag, and only while no source measures. Truth's tests passed with that, and after one more adjustment it went to a tester.
+   fixes7 (3) had NTP step slow clocks during the hold. Their old dates were then believed, and a phantom loop was confirmed. Each new slow source also prolonged the hold (4).
 
-**Test.** `sources_that_are_first_heard_in_a_backlog_are_believed_once_they_catch_up` in order's `cluster_time.rs`, which we saw fail. The next test there bounds the wait.
+We undid it, since a phantom is worse than an `unchecked` line. To the leader, a backlog that drains and a clock that is stepped look the same.
+What is left to try is for gateways to say how long each report has waited with them. In this run they had probably heard the sources in time.
 
-**Cost.** Where most clocks really are slow, timed changes wait up to 2 s after an enrolment or a failover. If most of those clocks are stepped right within that wait, its changes are believed.
+**Test.** `known_issue_sources_that_are_first_heard_in_a_backlog…` in order's `cluster_time.rs` is expected to fail. The promise check can meet this again on starved cores.
 
 ## The same run's `Search`
 

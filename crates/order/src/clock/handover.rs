@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{CATCH_UP_US, Clock, NEVER, Voter};
+use super::{Clock, NEVER, Voter};
+
+/// After a restart, sources that were level have this long to get through their backlog.
+const CATCH_UP_US: u64 = 30_000_000;
 
 /// What a leader tells the other log nodes of the time. It means nothing without a steady clock
 /// that has run ever since.

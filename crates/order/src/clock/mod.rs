@@ -10,11 +10,8 @@
 //! nothing that sources do, short of stepping back, takes the present down to them.
 
 mod doubts;
-mod gains;
 mod handover;
 mod nodes;
-
-use std::ops::Range;
 
 pub use self::handover::HandedTime;
 use self::nodes::NodesTime;
@@ -31,8 +28,6 @@ const JITTER_US: i64 = 20_000;
 const SLEW_US: i64 = 500;
 /// No backlog stays level with the nodes' clocks for this long. A source that does has been put right.
 const LEVEL_EPOCHS: u16 = 600;
-/// Sources have this long to get through a backlog that hides how their clocks stand.
-const CATCH_UP_US: u64 = 30_000_000;
 const NEVER: u64 = u64::MAX;
 const FAR: i64 = 1 << 62;
 
@@ -57,8 +52,6 @@ pub(crate) struct Clock {
     jumped_to_us: u64,
     /// Until this steady time, lag may be the backlog of a restart.
     catching_up_until_us: u64,
-    /// The steady time for which their lag is [watched](gains).
-    gaining_us: Range<u64>,
     /// When this leader took over, by the steady time and by the present.
     inherited_us: u64,
     took_over_us: u64,
@@ -97,8 +90,6 @@ struct Voter {
     latest: [Option<i64>; 2],
     /// What its clock is known to have reached.
     best: Option<i64>,
-    /// The vote that would be its next [gain](gains).
-    next_gain: Option<i64>,
     measures: bool,
     /// It reported its progress to an earlier leader.
     is_inherited: bool,
@@ -163,7 +154,6 @@ impl Clock {
             jumped_us: None,
             jumped_to_us: 0,
             catching_up_until_us: 0,
-            gaining_us: 0..0,
             inherited_us: 0,
             took_over_us: 0,
             logged_until_us: 0,
@@ -201,7 +191,6 @@ impl Clock {
     /// Notes a time that the switch has given. One that doesn't measure, and is ahead, shows that the
     /// nodes' clocks were rightly set forward. Only a step can put its reports in order then.
     pub fn handle_claim(&mut self, switch: usize, time_us: u64) {
-        self.note_gain(switch, time_us);
         if self.nodes.kept_us() < 0
             && time_us > self.present_us() + self.settings.near_us()
             && self.voters.get(switch).is_none_or(|it| !it.measures)
