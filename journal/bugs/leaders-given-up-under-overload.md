@@ -1,6 +1,6 @@
 # Under overload, each leader lost office within a second or two
 
-**Found by** the model that ran the release's fault check, on seed 60207 (K54). It is the last known cause of [a backlog that stores no verdict](backlog-stores-no-verdict.md).
+**Found by** the model that ran the release's fault check, on seed 60207 (K54). It is one more cause of [a backlog that stores no verdict](backlog-stores-no-verdict.md).
 
 **How it showed.** A release build, on four cores of a machine at a load of 200 to 300, had 360 leaders in 15 minutes, and 144 of them succeeded themselves. The stored position stood for over 250 s, and it went on so after the last fault.
 

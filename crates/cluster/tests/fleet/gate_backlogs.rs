@@ -82,3 +82,47 @@ fn a_held_chain_of_afters_is_judged_in_few_rounds() {
     let rounds = world.rounds.unwrap().len() as u64;
     assert!(rounds < LINKS / 50, "{rounds} rounds");
 }
+
+#[test]
+fn reports_go_on_beside_a_busy_gate_that_has_once_waited_for_the_log() {
+    const BURST: u64 = 5_000;
+    let mut world = ring_world();
+    world.verifiers.values_mut().for_each(|it| it.question_ticks = 3);
+    world.log_is_stalled = true;
+    (1..=BURST).for_each(|seq| world.submit(empty(3, seq, &[])));
+    world.run_until("the burst is placed", |it| it.leader.last_placed().0 == BURST);
+    world.submit_if_safe(route(1, 1, "10.0.1.1", "host"));
+    world.ticks(5);
+    world.log_is_stalled = false;
+    let report = world.sent.len();
+    world.submit(route(3, BURST + 1, "10.0.3.1", "host"));
+    for seq in 2..500 {
+        world.submit_if_safe(route(1, seq, "10.0.1.1", "host"));
+        world.tick();
+    }
+    assert!(!world.sent[report].1.is_empty(), "the report is still kept off");
+}
+
+#[test]
+fn and_bursts_of_reports_still_starve_no_gated_change() {
+    const BURST: u64 = 5_000;
+    let mut world = ring_world();
+    world.verifiers.values_mut().for_each(|it| it.question_ticks = 3);
+    world.log_is_stalled = true;
+    let burst = |world: &mut World, round: u64| {
+        world.submit(route(2, round + 1, "10.0.1.1", "left"));
+        (1..=BURST).for_each(|seq| world.submit(empty(3, round * BURST + seq, &[])));
+    };
+    burst(&mut world, 0);
+    world.ticks(5);
+    let gated = world.sent.len();
+    world.submit_if_safe(route(1, 1, "10.0.1.1", "host"));
+    for round in 1..12 {
+        burst(&mut world, round);
+        world.ticks(3);
+        world.log_is_stalled = false;
+        world.tick();
+        world.log_is_stalled = true;
+    }
+    assert!(!world.sent[gated].1.is_empty(), "it is still being judged");
+}
