@@ -13,3 +13,7 @@ One is forgotten after every 5 s in which a quarter of the timeout would have do
 **Tests.** The simulation's `congestion`. Before, 16 delays of 16 ended a term of office.
 
 **Cost.** For up to 25 s after such an overload, or after three pauses or cuts of leaders within seconds of each other, a leader that pauses or is cut off is replaced later: after 240 ms to 4 s.
+
+**Seed 60207 afterwards.** Two runs of a debug build with this fix had 55 to 70 leaders, nearly all while faults were dealt. Both still broke `OnlyTime`, because [the gate then kept every report off](gate-keeps-every-report-off.md).
+While verifiers kept being killed, the stored position still stood for up to two minutes, as each restart replays the rewind window. That is unchanged.
+A run that never settles reads back only part of the history, so it also reports `Durable` for the positions after that.

@@ -11,3 +11,6 @@
 **Tests.** `crates/cluster/tests/fleet/reported_steps.rs`.
 
 **Cost.** A step behind a real gap is refused a second later.
+
+**Left (K90).** To hold such a step for good is possible, and wasn't built. It would need all that a held report has: a place in `status`, in the bounds on held lines, in the search for cycles and in a resync's skipping.
+Meanwhile its switches are blind and its sender is told, so nothing is lost or wrong. `a_step_waits_as_long_as_a_single_report_for_an_earlier_one` is expected to fail.

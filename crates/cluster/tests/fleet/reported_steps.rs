@@ -71,3 +71,14 @@ fn a_sender_hears_of_a_hold_only_once_a_new_leader_would_know_of_it() {
     world.replace_leader_after(0);
     assert_eq!(world.blind(), ["s1"]);
 }
+
+/// Open: see "Smaller gaps" in the known issues.
+#[test]
+#[should_panic = "Refused"]
+fn a_step_waits_as_long_as_a_single_report_for_an_earlier_one() {
+    let mut world = ring_world();
+    let step = world.report_step(&[empty(1, 2, &[]), empty(2, 1, &[])]);
+    world.ticks(3_000_000 / crate::world::TICK_US as usize);
+    world.submit(empty(1, 1, &[]));
+    assert_eq!(world.fate(step), Ok(2));
+}
