@@ -11,3 +11,5 @@
 **Test.** `a_value_that_a_restore_has_lost_is_not_pending_any_more` in `agent/src/reporter/tests/pending.rs`.
 
 **Cost.** None.
+
+**Open.** The model tester `fixes7` (find 1) showed that the value stays if another change takes the lost `seq` before the agent reads again. No fix has been tried. A reading could bring the log's lineage, and the agent start afresh when that changes, as it does after an edit.
