@@ -409,9 +409,21 @@ impl Debts {
     /// it once more after that.
     pub fn adopt(&mut self, lost: Debts, network: &Network, is_resynced: bool) {
         self.adopt_owed(&lost, None, network);
+        self.adopt_accepted(lost, |_| true, network, is_resynced);
+    }
+
+    /// The backup's acceptances that it lacks have ended, if it `knows_of` their root causes.
+    pub(crate) fn adopt_accepted(
+        &mut self,
+        lost: Debts,
+        knows_of: impl Fn(&str) -> bool,
+        network: &Network,
+        is_resynced: bool,
+    ) {
         let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
         if lost.swept_ms > self.adopted_ms {
             (self.adopted_ms, self.outdated) = (lost.swept_ms, self.accepted.clone());
+            self.outdated.retain(|it| knows_of(&it.cause));
             // What was expected after the restore is newer still.
             let newer =
                 self.since_restore.as_ref().map(SinceRestore::withdrawn).unwrap_or_default();
@@ -517,6 +529,18 @@ impl Debts {
 
     pub(crate) fn take_acceptances(&mut self, other: &Debts, of_cause: impl Fn(&str) -> bool) {
         self.accepted.extend(other.accepted.iter().filter(|it| of_cause(&it.cause)).cloned());
+    }
+
+    pub(crate) fn has_a_first_resync_after(&self, step: Position) -> bool {
+        self.since_restore.as_ref().is_some_and(|it| it.first_resyncs.last() > Some(&step))
+    }
+
+    pub(crate) fn is_of_the_backup(&self, step: Position) -> bool {
+        self.since_restore.as_ref().is_some_and(|it| step <= it.kept_through)
+    }
+
+    pub(crate) fn adopted_ms(&self) -> u64 {
+        self.adopted_ms
     }
 
     pub(crate) fn swept_ms(&self) -> u64 {
