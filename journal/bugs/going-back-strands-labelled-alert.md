@@ -10,6 +10,6 @@
 
 A restore that 0.7.0 itself runs is beyond this release's code, so the manual now has the new release restore the backup, and the nodes go back afterwards. `alerts --off` beforehand was rejected, since the Alertmanager is then all that knows of lost prefixes.
 
-**Test.** `a_log_of_the_first_format_keeps_no_label_that_release_0_7_0_would_drop` in `faults/src/alerts/tests.rs`. The script has yet to be rerun: by reading it passes only with `ROLLING=1`.
+**Test.** `a_log_of_the_first_format_keeps_no_label_that_release_0_7_0_would_drop` in `faults/src/alerts/tests.rs`, and the script with `ROLLING=1`. Without that it was not rerun, and by reading it still exits with 1.
 
 **Cost.** An alert that loses its label pages once more.
