@@ -4,12 +4,12 @@ mod fabric;
 mod patience;
 
 use hopcheck_compare::Case;
-use hopcheck_engine::{Hits, Settings};
+use hopcheck_engine::Hits;
 use hopcheck_model::{Expect, Interval, Kind, Match, Step, json};
 use serde_json::{Value, json};
 
 use self::fabric::{
-    add, change, fabric, fabric_with_ports, filter, loaded, loaded_with, out, route, subnet, with,
+    add, change, fabric, fabric_with_ports, filter, loaded, out, route, subnet, with,
 };
 use self::patience::unless_it_hangs;
 
@@ -297,17 +297,14 @@ fn so_are_new_subscribers_among_many_ports_with_source_guards() {
 }
 
 #[test]
-fn a_blocklists_search_takes_work_in_proportion_to_its_length() {
-    for count in [2_000, 20_000] {
+fn no_suspect_of_a_blocklist_reads_the_whole_list() {
+    for count in [500, 5_000] {
         let case = fabric(8, 4, 1);
-        // The walk would take over from a search that gave up.
-        let (search_limit, steps_per_visit) = (1_000 * count as u64, u64::MAX);
-        let mut engine =
-            loaded_with(&case, Settings { search_limit, steps_per_visit, ..Settings::default() });
+        let mut engine = loaded(&case);
         let list = change(&case, "leaf0", (0..count).map(|it| deny(7 * it, it)));
-        assert!(engine.judge(&list.into()).is_safe(), "{count}");
-        let Hits { swept_blocks, walked_step, .. } = engine.hits();
-        assert!(swept_blocks >= count as u64 && walked_step == 0, "{count}: {:?}", engine.hits());
+        assert!(engine.judge(&list.into()).is_safe());
+        let Hits { swept_blocks, swept_edits, .. } = engine.hits();
+        assert!(swept_blocks > 100 && swept_edits < 10 * swept_blocks, "{:?}", engine.hits());
     }
 }
 

@@ -374,6 +374,10 @@ impl World {
         }
     }
 
+    pub fn skip_replicas_clocks(&self, by: std::time::Duration) {
+        CLOCK.set(CLOCK.get() + by);
+    }
+
     pub fn tick(&mut self) {
         self.deliver();
         self.leader.advance();

@@ -3,7 +3,7 @@
 #![allow(dead_code, reason = "each test file uses a part")]
 
 use hopcheck_compare::Case;
-use hopcheck_engine::{Engine, Settings};
+use hopcheck_engine::Engine;
 use hopcheck_model::{Change, Scope, json};
 use serde_json::{Value, json};
 
@@ -78,11 +78,7 @@ pub fn add(case: &mut Case, switch: &str, ops: impl IntoIterator<Item = Value>) 
 }
 
 pub fn loaded(case: &Case) -> Engine {
-    loaded_with(case, Settings::default())
-}
-
-pub fn loaded_with(case: &Case, settings: Settings) -> Engine {
-    let mut engine = Engine::with_settings(case.network.clone(), Scope::everything(), settings);
+    let mut engine = Engine::new(case.network.clone(), Scope::everything());
     case.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
     engine.finish_load();
     engine

@@ -17,7 +17,7 @@ pub(super) struct Edit {
 pub(super) struct Edits(Vec<Edit>);
 
 impl Edits {
-    /// Returns the work that it took. A switch with `many` edits for each of its lists has the lists' own
+    /// Returns how many filters it read. A switch with `many` edits for each of its lists has the lists' own
     /// indexes asked instead.
     pub fn find(&mut self, tables: &Tables, probe: &Probe, many: usize) -> usize {
         self.0.clear();
@@ -50,7 +50,7 @@ impl Edits {
                 });
             }
         }
-        read / 8
+        read
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Edit> {

@@ -1,6 +1,7 @@
 //! What it costs a replica to fetch the tables that rewrites lead to, and that it misses no step for it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hopcheck_model::{Change, Kind, Position, Seq, SwitchId};
 use rand::seq::IndexedRandom;
@@ -141,8 +142,15 @@ fn renewed(world: &World) -> usize {
     world.verifiers.values().map(|it| it.renewed).sum()
 }
 
-/// A minute and a half.
-const LONG_TICKS: usize = (90_000_000 / TICK_US) as usize;
+/// By the replicas' clocks, with a change now and then.
+fn pass_two_minutes(world: &mut World) {
+    for _ in 0..12 {
+        let seq = world.sent.iter().filter(|it| it.0.switch == SwitchId(2)).count() as u64 + 1;
+        world.report("s2", seq, &[r#"{"op": "delete_filter", "id": "none"}"#]);
+        world.skip_replicas_clocks(Duration::from_secs(10));
+        world.ticks(60);
+    }
+}
 
 #[test]
 fn a_shard_gives_up_the_tables_of_a_withdrawn_leak_and_fetches_them_anew_for_the_next() {
@@ -153,7 +161,7 @@ fn a_shard_gives_up_the_tables_of_a_withdrawn_leak_and_fetches_them_anew_for_the
     );
     world.report("s0", 1, &Vec::from_iter(hosts.iter().map(String::as_str)));
     let rules_later = |world: &mut World| {
-        world.ticks(LONG_TICKS);
+        pass_two_minutes(world);
         world.leader.status().shards[2].rules
     };
     let own = rules_later(&mut world);
@@ -181,7 +189,7 @@ fn and_the_names_of_ports_that_have_come_and_gone() {
             &[&format!(r#"{{"op": "set_group", "id": "g", "ports": {ports:?}}}"#)],
         );
     }
-    world.ticks(2 * LONG_TICKS);
+    (0..2).for_each(|_| pass_two_minutes(&mut world));
     assert_eq!(renewed(&world), REPLICAS);
 }
 
