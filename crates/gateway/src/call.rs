@@ -60,7 +60,10 @@ where
                         return Ok(response.map(|it| (it, (call, requests))));
                     }
                     Happened::Failure(
-                        it @ (Failure::Stuck | Failure::Unread | Failure::Replaced),
+                        it @ (Failure::Stuck
+                        | Failure::Unread
+                        | Failure::Superseded
+                        | Failure::Replaced),
                     ) => {
                         return Err(Status::unavailable(it.to_string()));
                     }

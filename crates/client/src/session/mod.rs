@@ -5,6 +5,7 @@ mod driver;
 mod outbox;
 mod reorder;
 mod resend;
+mod responses;
 
 use std::sync::Arc;
 use std::task::Waker;

@@ -48,6 +48,7 @@ impl Script {
             acks: false,
             sending: Sendings::Own(0),
             is_in_hand: false,
+            number: None,
         };
         adjust(&mut settings);
         self.core.open(settings)
