@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Edit, Expect, Footprint, KeyRange, Match, Moment, Network, Position, Scope, SwitchId, VrfId,
+    Edit, Expect, Footprint, Header, Key, KeyRange, Match, Moment, Network, Op, Port, Position,
+    Scope, SwitchId, VrfId,
 };
 
-use super::acceptance::{Acceptances, Expectation, corners};
+use super::acceptance::{Acceptances, Expectation, corners, header_in};
 use super::audits::{self, Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
-use super::debts::{Debts, Demand, Headers, Owed, tidy};
+use super::debts::{Accepted, Debts, Demand, Headers, Owed, Shut, fields_of, tidy};
 use super::deliveries::{Nominations, Said};
 use super::denials::{self, Denials};
+use super::leaks::Leaks;
 use super::moves::{Moves, Survey, Switches};
 use super::owing::{Account, Occasion};
 use super::ranges::{RangeMap, destinations, difference, intersection, outside, union};
@@ -24,6 +26,9 @@ use crate::moments::moment_of;
 /// An audit has one witness for each root cause. If that was expected, the next audit shows
 /// another. Whatever is left after so many counts as unexpected.
 const MOST_AUDITS: usize = 6;
+/// So many headers are followed for what a step lost everywhere. So many of the newest witnesses of
+/// filters are tried on as many rewritten destinations.
+const MOST_DERIVED: usize = 8;
 
 /// What the steps since the last sweep have done.
 #[derive(Default)]
@@ -34,6 +39,8 @@ struct Past {
     denials: Denials,
     /// Those of the verdicts, and the like for each filter that their steps altered.
     witnesses: Vec<Witnessed>,
+    /// Those of them that a filter tells from the other headers of their destinations.
+    filtered: Vec<Witnessed>,
     /// What each step moved that brought a black hole or a loop.
     harmed: Vec<Scope>,
     expectations: Vec<Expectation>,
@@ -68,6 +75,8 @@ pub(super) async fn sweep(
     if !said.is_empty() {
         past = Past::read(sweep, source, &window, &said).await?;
     }
+    past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
+    past.translate_witnesses(&claims, &sweep.debts.accepted);
 
     let claimed = union(claims.by_switch.values());
     let (hidden, unused) = std::mem::take(&mut past.account.hidden).close();
@@ -107,7 +116,6 @@ pub(super) async fn sweep(
     }
     let lapsed = sweep.debts.lapsed.iter().filter_map(|it| it.within(&scope));
     let old = (tidy(accepted), suspended, lapsed.collect());
-    past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
     let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_empty()).map(Owed::scope));
     let wanted =
         union(unpaid.iter().chain([&claims.fragile]).chain(fenced.iter().map(|it| &it.within)));
@@ -124,6 +132,7 @@ pub(super) async fn sweep(
 
     let mut audits_left = MOST_AUDITS;
     let findings = loop {
+        acceptances.end_shuts(|link| claims.is_live(link, network));
         let accepted = tidy(acceptances.current.iter().chain(&excused).cloned());
         let agenda = Agenda {
             scope: &scope,
@@ -241,7 +250,8 @@ impl Past {
         (past.denials, past.unseen) = (Denials::after(debts), debts.unseen.clone());
         let owed = debts.owed.iter().flat_map(|it| &it.parts);
         owed.for_each(|part| past.interrupted.insert(part.range(), ()));
-        let mut switches = switches(sweep, source, window).await?;
+        let leaks = Leaks::new(sweep, said, &scope);
+        let mut switches = switches(sweep, source, window, leaks.scope()).await?;
         let (mut retiring, no_news) = (Vec::from_iter(&sweep.retiring), Said::default());
         past.account.catch_up(&switches.network);
         for placed in window.steps() {
@@ -250,7 +260,8 @@ impl Past {
                 past.account.handle_waiver(&waiver.expect, &switches.network);
             }
             let expects = sweep.own_expects(position, step);
-            let moves = switches.apply(step, !expects.is_empty());
+            let mut moves = switches.apply(step, !expects.is_empty());
+            let leaked = leaks.split(&mut moves);
             let occasion = Occasion {
                 moment: moment_of(&placed, &switches.network, sweep.now_ms).into(),
                 step,
@@ -263,6 +274,7 @@ impl Past {
                 local: &switches.local,
             };
             past.account.handle_step(&occasion, &moves);
+            past.account.handle_leaked(&occasion, &leaked);
             if occasion.may_have_lost {
                 past.denials.note_loss(step.footprint());
             }
@@ -272,6 +284,7 @@ impl Past {
             past.nominations.note((position, step), &moves, is_harmful, occasion.network);
             past.harmed.extend(is_harmful.then(|| moves.destinations(occasion.network)));
             sweep.verdicts.shown_at(position).for_each(|it| past.note_witness(it, &moves));
+            past.note_losses(position, occasion.said);
             let is_broad = past.note_footprint(step.footprint());
             past.note_expects(position, &occasion, (&moves, is_broad), &scope);
             unseen::follow(&mut past.unseen, (position, step), occasion.network);
@@ -307,8 +320,47 @@ impl Past {
     /// A verdict shows one header, but each filter of its step may have harmed others.
     fn note_witness(&mut self, shown: &Witnessed, moves: &Moves) {
         let others = BTreeSet::from_iter(moves.matches().flat_map(|it| corners(it, &shown.header)));
-        self.witnesses.extend(others.into_iter().map(|header| Witnessed { header, ..*shown }));
-        self.witnesses.push(*shown);
+        let all = others.iter().map(|&header| Witnessed { header, ..*shown }).chain([*shown]);
+        if moves.matches().any(|it| fields_of(it) != Match::ANY) {
+            self.filtered.extend(all.clone());
+        }
+        self.witnesses.extend(all);
+    }
+
+    /// The header that speaks for a class may be one that a firewall never let in.
+    fn note_losses(&mut self, position: Position, said: &Said) {
+        let narrow = said.lost.found.iter().filter(|it| *it.0 != Match::ANY);
+        let headers = narrow.flat_map(|(&fields, within)| {
+            let own =
+                move |&range: &KeyRange| header_in(&Headers::new(fields, range.into()), range);
+            within.ranges().iter().filter_map(own)
+        });
+        let shown =
+            headers.take(MOST_DERIVED).map(|header| Witnessed { position, header, lost: None });
+        self.witnesses.extend(shown);
+    }
+
+    /// A filter may also have harmed what is translated to its destinations, where a fault is expected.
+    fn translate_witnesses(&mut self, claims: &Claims, accepted: &[Accepted]) {
+        if self.filtered.is_empty() {
+            return;
+        }
+        let expected = self.expectations.iter().flat_map(|it| &it.moved).map(|it| &it.within);
+        let meant = union(accepted.iter().map(|it| &it.headers.within).chain(expected));
+        let own = claims.rewriting.iter().filter_map(|&it| meant.within(it).next());
+        let own = Vec::from_iter(own.map(|it| it.first).take(MOST_DERIVED));
+        let translated = self.filtered.iter().rev().take(MOST_DERIVED).flat_map(|it| {
+            own.iter().filter(|own| own.family == it.header.family).map(
+                |&Key { vrf, dst, .. }| Witnessed {
+                    header: Header { vrf, dst, ..it.header },
+                    lost: None,
+                    ..*it
+                },
+            )
+        });
+        // The newest are followed first, so the verdicts' own come after these.
+        self.witnesses.splice(..0, translated);
+        self.witnesses.sort_by_key(|it| it.position);
     }
 
     /// Says whether the step may act beyond the prefixes of its routes.
@@ -339,6 +391,12 @@ impl Past {
             true => scope.clone(),
             false => moves.routes.iter().map(|it| it.range).collect(),
         };
+        let shut = Shut::from_iter(step.ops().filter_map(|(switch, op)| {
+            let Op::SetPort { port, up: false } = op else { return None };
+            let switch = network.switch(switch);
+            matches!(switch.ports.get(port)?, Port::Link { .. })
+                .then(|| (switch.name.clone(), port.clone()))
+        }));
         for expect @ Expect { matching, .. } in expects {
             let cut = |matching: Match, to: &Scope| {
                 Headers::new(matching, intersection(&destinations(&matching, network), to))
@@ -348,7 +406,9 @@ impl Past {
                 [cut(*matching, &routed)].into_iter().chain(filtered.map(|it| cut(it, scope)));
             let moved =
                 Vec::from_iter(moved.filter(|it| !it.within.ranges().is_empty()).map(Arc::new));
-            let ranges = moved.iter().flat_map(|it| it.within.ranges());
+            // A broad step may also move what is rewritten.
+            let all = is_broad.then(|| cut(*matching, scope).within);
+            let ranges = moved.iter().map(|it| &it.within).chain(&all).flat_map(Scope::ranges);
             let owed = ranges.flat_map(|&it| self.account.due(it)).collect();
             self.expectations.push(Expectation {
                 position,
@@ -356,6 +416,7 @@ impl Past {
                 moved,
                 owed,
                 is_broad,
+                shut: shut.clone(),
             });
         }
     }
@@ -385,8 +446,9 @@ async fn switches(
     sweep: &Sweep,
     source: &mut Source<'_, impl Supplier>,
     window: &Window,
+    scope: Scope,
 ) -> Result<Switches, Unsupplied> {
-    let (from, scope) = (sweep.debts.swept, Scope::from(source.assignment.range));
+    let from = sweep.debts.swept;
     // Its rules are left unread: only the network tells which of them the steps concern.
     let network = Network::clone(&*source.open(Scope::default(), from).await?.network);
     let mut survey = Survey::new(network.clone());
