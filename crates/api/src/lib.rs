@@ -39,8 +39,6 @@ pub const REORDER_HEADER: &str = "hopcheck-reorder";
 pub const REDIALS_HEADER: &str = "hopcheck-redials";
 /// The `load_id` of a call to `Load`. The response's headers then come once the leader has heard of it.
 pub const LOAD_HEADER: &str = "hopcheck-load";
-/// On a call to `Submit`, a number that rises with each. It ends the earlier calls that have its `sending`.
-pub const CALL_HEADER: &str = "hopcheck-call";
 /// The time of a sign-off that waits for the end of the input, for an earlier call's timed changes.
 pub const AT_END_OF_INPUT: i64 = i64::MIN;
 /// The most lines that a page of `History` can be asked to have.

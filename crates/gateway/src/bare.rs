@@ -39,7 +39,7 @@ pub(crate) async fn serve(
     let mut writer = FramedWrite::with_capacity(writer, Frames::default(), BUFFER_BYTES);
     let (give_back, given_back) = oneshot::channel();
     let requests = requests(reader, peer.upload.clone(), give_back);
-    let responses = peer.clone().submit(requests, None).map_ok(Some).map_err(io::Error::other);
+    let responses = peer.clone().submit(requests).map_ok(Some).map_err(io::Error::other);
     let mut responses = pin!(responses.chain(stream::iter([Ok(None)])));
     // Lines may stay held long after the input's end, and their client may go meanwhile.
     let hung_up = async {

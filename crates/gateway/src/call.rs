@@ -60,10 +60,7 @@ where
                         return Ok(response.map(|it| (it, (call, requests))));
                     }
                     Happened::Failure(
-                        it @ (Failure::Stuck
-                        | Failure::Unread
-                        | Failure::Superseded
-                        | Failure::Replaced),
+                        it @ (Failure::Stuck | Failure::Unread | Failure::Replaced),
                     ) => {
                         return Err(Status::unavailable(it.to_string()));
                     }

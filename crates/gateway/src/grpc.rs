@@ -51,7 +51,6 @@ impl Peer {
     pub fn submit(
         self,
         requests: impl Stream<Item = Result<SubmitRequest, Status>> + Send + Unpin + 'static,
-        number: Option<u64>,
     ) -> impl Stream<Item = Result<SubmitResponse, Status>> + Send {
         let requests = oversize::bounded(requests, self.clone());
         let opened = requests.into_future().map(move |(first, rest)| {
@@ -60,11 +59,8 @@ impl Peer {
             let SubmitOptions { if_safe, attempt, deadline_ms, acks, ref key, sending } = options;
             self.is_gated.get_or_init(|| if_safe);
             let mode = if if_safe { Mode::IfSafe } else { Mode::Record };
-            let settings = Settings {
-                acks,
-                number,
-                ..self.settings(mode, attempt, key, sending, deadline_ms)
-            };
+            let settings =
+                Settings { acks, ..self.settings(mode, attempt, key, sending, deadline_ms) };
             let rest = rest.map(move |request| {
                 request.and_then(|it| check_options(&options, it.options.as_ref()).map(|()| it))
             });
@@ -103,7 +99,6 @@ impl Peer {
             deadline_us,
             acks: false,
             is_in_hand: false,
-            number: None,
         }
     }
 
@@ -181,10 +176,8 @@ impl Hopcheck for Service {
     async fn submit(&self, request: Request<Streaming<SubmitRequest>>) -> Answer<SubmitResponse> {
         let peer = peer(&request);
         peer.check_meant_log().await?;
-        let number =
-            request.metadata().get(CALL_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
         let requests = peer.upload.clone().by_message(request.into_inner());
-        Ok(Response::new(peer.submit(requests, number).boxed()))
+        Ok(Response::new(peer.submit(requests).boxed()))
     }
 
     async fn propose(&self, request: Request<Streaming<ProposeRequest>>) -> Answer<SubmitResponse> {

@@ -5,7 +5,6 @@ mod driver;
 mod outbox;
 mod reorder;
 mod resend;
-mod responses;
 
 use std::sync::Arc;
 use std::task::Waker;

@@ -48,7 +48,6 @@ impl Script {
             acks: false,
             sending: Sendings::Own(0),
             is_in_hand: false,
-            number: None,
         };
         adjust(&mut settings);
         self.core.open(settings)

@@ -92,21 +92,3 @@ fn only_the_call_with_most_unread_is_ended_once_they_are_too_many() {
     assert_eq!(script.read(slow), "a1 unsafe, a2 unsafe");
     assert_eq!(script.core.unread_weight, 0);
 }
-
-#[test]
-fn a_client_that_keeps_leaving_and_coming_back_has_its_lines_here_once() {
-    let mut script = Script::new();
-    let mut open = |sending, number| {
-        let call = script.open(|it| (it.sending, it.number) = (Sendings::Given(sending), number));
-        script.send(call, "a1 a2");
-        call
-    };
-    // The third was delayed on its way. The last three are other clients'.
-    let calls = [(7, Some(0)), (7, Some(2)), (7, Some(1)), (8, Some(3)), (7, None), (7, None)]
-        .map(|(sending, number)| open(sending, number));
-    let ended = calls.map(|it| script.core.failure(it) == Some(&Failure::Superseded));
-    assert_eq!(ended, [true, false, true, false, false, false]);
-    assert_eq!(script.forwarded().len(), 8);
-    calls.into_iter().for_each(|it| script.core.close(it));
-    assert!(script.core.series.is_empty());
-}
