@@ -51,7 +51,16 @@ fn a_gateway_on_a_bridge_is_unmodelled_only_if_it_was_on_the_member_that_died() 
     until(&pair, "10.9.1.1", "delivered");
     pair.sh("h1", "ip link set m1 down");
     until(&pair, "10.9.1.1", "unmodelled");
-    until(&pair, "10.9.2.1", "delivered");
+    eventually("the other gateway is placed", || {
+        // The kernel drops an idle neighbour after 60 s if the machine has over 128, and a bridge's entry after 300 s.
+        pair.sh(
+            "r1",
+            "mac=$(ip neigh show 10.3.0.12 dev br | awk '/lladdr/ {print $3}')
+            bridge fdb show br br brport m2 | grep -q \"^${mac:-none} \" || ping -c1 -w30 10.3.0.12",
+        );
+        (pair.traced("10.9.2.1") == "delivered").then_some(())
+    });
+    assert_eq!(pair.traced("10.9.1.1"), "unmodelled");
     pair.sh("h1", "ip link set m1 up");
     until(&pair, "10.9.1.1", "delivered");
 }
