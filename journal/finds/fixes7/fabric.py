@@ -1,0 +1,1 @@
+../clients3/scene.py
