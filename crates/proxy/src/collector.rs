@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use hopcheck_model::{Op, Seq};
+use hopcheck_model::Op;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tonic::{Code, Status};
@@ -44,8 +44,6 @@ struct Told {
     unconfirmed: Unconfirmed,
     /// Some of the switch's states weren't reported, so the record needs a resync.
     has_gap: bool,
-    /// That is more than the states before the record's first.
-    has_missed: bool,
     held: Held,
     /// The last notification was read late, so more may be waiting at the switch.
     is_behind: bool,
@@ -55,9 +53,9 @@ impl Collector {
     pub async fn follow(self) {
         let (record, mut is_afresh) = (&self.record, false);
         loop {
-            let is_first = record.settle().await.is_ok_and(|last| last == Seq(0));
+            drop(record.settle().await);
             record.set_horizon(Instant::now() - self.config.gnmi_delay(), None);
-            let ended = self.subscribe(is_first, is_afresh).await;
+            let ended = self.subscribe(is_afresh).await;
             is_afresh = ended.is_ok();
             let Err(failure) = ended else { continue };
             record.note_doubt();
@@ -81,7 +79,7 @@ impl Collector {
     /// One that is older than the first reading may be outdated by it or not, depending on when the switch
     /// stamps that. Another reading tells. A busy switch always has some, so then they count as news,
     /// and a reading beside the subscription checks just those.
-    async fn subscribe(&self, is_first: bool, is_afresh: bool) -> Result<(), Status> {
+    async fn subscribe(&self, is_afresh: bool) -> Result<(), Status> {
         let (record, delay) = (&self.record, self.config.gnmi_delay());
         let (vrfs, ports) = (self.config.vrfs.clone(), self.ports.clone());
         let names = Names { network: record.cluster.network(), vrfs, ports };
@@ -94,7 +92,6 @@ impl Collector {
             is_afresh,
             unconfirmed: Unconfirmed::default(),
             has_gap: true,
-            has_missed: !is_first,
             held: Held::default(),
             is_behind: false,
         };
@@ -184,11 +181,8 @@ impl Collector {
                 drop(record.settle().await);
             }
             told.has_gap |= record.needs_reading() || !record.can_report();
-            for (time_us, ops) in changes.iter().filter(|it| !it.1.is_empty()) {
-                match told.has_gap {
-                    true => told.has_missed = true,
-                    false => record.report_at(*time_us, &told.aft.names.network, ops),
-                }
+            for (time_us, ops) in changes.iter().filter(|it| !told.has_gap && !it.1.is_empty()) {
+                record.report_at(*time_us, &told.aft.names.network, ops);
             }
         }
         told.has_gap |= record.needs_reading();
@@ -203,12 +197,9 @@ impl Collector {
         if !record.can_report() {
             drop(record.settle().await);
         }
-        record.note_doubt();
         let Some(reading) = record.begin_reading() else { return Ok(()) };
         // It counts from now, so it has all that has come.
-        if told.apply_held()? | std::mem::take(&mut told.has_missed) {
-            record.note_missed_since_horizon();
-        }
+        told.apply_held()?;
         told.aft.take_change();
         record.finish_reading(reading, &told.aft.names.network, told.aft.rules().iter(), false);
         told.has_gap = false;
@@ -265,14 +256,13 @@ impl Told {
         Ok(Some([(first_ns / 1000, unfinished), (last_ns / 1000, self.aft.take_change())]))
     }
 
-    /// Applies all that are held, with no report. Says whether there were any.
-    fn apply_held(&mut self) -> Result<bool, Status> {
-        let has_any = self.held.earliest_us().is_some();
+    /// Applies all that are held, with no report.
+    fn apply_held(&mut self) -> Result<(), Status> {
         self.held.release(Instant::now(), Duration::ZERO);
         while let Some(notification) = self.held.pop_released() {
             self.apply(notification)?;
         }
-        Ok(has_any)
+        Ok(())
     }
 
     fn apply(&mut self, notification: Notification) -> Result<(), Status> {
@@ -281,9 +271,7 @@ impl Told {
         } else {
             self.unconfirmed.handle_newer(&notification);
         }
-        let has_skipped = self.aft.handle(notification).map_err(Status::unimplemented)?;
-        self.has_gap |= has_skipped;
-        self.has_missed |= has_skipped && self.is_synced;
+        self.has_gap |= self.aft.handle(notification).map_err(Status::unimplemented)?;
         Ok(())
     }
 }

@@ -232,11 +232,6 @@ impl Record {
         self.state.lock().note_missed(since);
     }
 
-    pub fn note_missed_since_horizon(&self) {
-        let mut state = self.state.lock();
-        state.horizon.into_iter().for_each(|it| state.note_missed(it));
-    }
-
     pub fn is_outdated(&self) -> bool {
         self.state.lock().is_outdated
     }
@@ -514,7 +509,7 @@ impl Record {
     fn send_part(self: &Arc<Self>, state: &mut State, line: Line) {
         (state.last_seq, state.open_reports) = (state.last_seq.next(), state.open_reports + 1);
         let (record, line) = (self.clone(), Line { seq: Some(state.last_seq), ..line });
-        let dated_at = line.time_us.and(state.horizon.or(state.reported_at));
+        let dated_at = line.time_us.and(state.reported_at);
         self.cluster.send(false, line.encode(), move |verdict| {
             record.update(|state| {
                 state.open_reports -= 1;
