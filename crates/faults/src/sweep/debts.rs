@@ -28,6 +28,8 @@ pub struct Debts {
     /// By id, since a restored log may number them otherwise.
     pub(super) vrfs: Vec<Name>,
     pub(super) owed: Vec<Owed>,
+    /// The last sweep asked the engine what was lost. One of 0.7.0 left out what filters and rewrites lose.
+    pub(crate) is_exact: bool,
     /// What is or has been owed, and may have been paid only by a change that isn't installed.
     #[serde(with = "as_prefixes")]
     pub(crate) repaid: Scope,
@@ -379,6 +381,22 @@ impl Debts {
         }
     }
 
+    /// Likewise for one that an alert shows, whatever delivered it. It leaves what is on record as it is.
+    pub(crate) fn owe_if_unknown(&mut self, (vrf, dst): (VrfId, Prefix), since: &Moment) {
+        let part = Part { vrf, dst, names: Names::only(dst) };
+        let mut known = self.owed.iter().flat_map(|it| &it.parts);
+        if !known.any(|it| it.vrf == vrf && it.dst.overlaps(dst)) {
+            self.owed.push(Owed {
+                since: since.clone(),
+                switch: None,
+                demand: Demand::Delivery(Match::ANY),
+                retired_by: Vec::new(),
+                is_adopted: false,
+                parts: vec![part],
+            });
+        }
+    }
+
     /// Likewise, for a fault that is known to have been expected.
     pub fn accept(&mut self, cause: String, matching: Match, network: &Network) {
         let headers = Headers::new(matching, destinations(&matching, network));
@@ -563,6 +581,7 @@ impl Debts {
             alike.and_modify(|known| known.parts.extend(&it.parts)).or_insert(it);
         }
         self.owed = owed.into_values().collect();
+        self.is_exact &= other.is_exact;
         for (switch, parts) in other.hidden {
             self.hidden.entry(switch).or_default().extend(parts);
         }

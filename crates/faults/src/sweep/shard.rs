@@ -85,6 +85,7 @@ pub(super) async fn sweep(
     let all_claimed = union([&claimed, &claimed_in(source, asked, sweep.at).await?]);
     let repaid = past.account.owed_or_repaid(KeyRange::ALL);
     let given_up = past.account.given_up();
+    past.denials.note_waived(std::mem::take(&mut past.account.waived));
     past.account.check_conditions(&all_claimed);
     past.account.settle(&mut engine, &claims);
     let gains = past.gains(&claims, &claimed, network);
@@ -187,6 +188,7 @@ pub(super) async fn sweep(
             swept_ms: sweep.now_ms,
             vrfs: vrfs.collect(),
             owed,
+            is_exact: true,
             repaid,
             given_up,
             unseen: past.unseen,

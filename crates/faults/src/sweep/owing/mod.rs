@@ -78,6 +78,8 @@ pub(super) struct Account {
     given_up: BTreeMap<Name, RangeMap<()>>,
     pub since_restore: Option<SinceRestore>,
     pub hidden: Hidden,
+    /// What was due when a waiver retired it.
+    pub waived: Vec<Headers>,
 }
 
 impl Account {
@@ -623,11 +625,17 @@ impl Account {
         is_older: impl Fn(&Debt) -> bool,
     ) {
         let Some(dst) = matching.dst.and_then(|it| it.as_prefix()) else { return };
+        let is_just_it = |demand: &Demand, debt: &Debt| {
+            debt.names.lost.covers(dst) && is_within(demand, matching) && is_older(debt)
+        };
         for &range in within.ranges() {
-            self.alter(range, |demand, debt| {
-                let is_just_it = debt.names.lost.covers(dst) && is_within(demand, matching);
-                (is_just_it && is_older(debt)).then_some(None)
-            });
+            for (demand, debts) in &self.debts {
+                let Demand::Delivery(fields) = *demand else { continue };
+                let own = debts.within(range);
+                let own = own.filter(|(_, it)| it.retired_by.is_empty() && is_just_it(demand, it));
+                self.waived.extend(own.map(|(part, _)| Headers::new(fields, part.into())));
+            }
+            self.alter(range, |demand, debt| is_just_it(demand, debt).then_some(None));
         }
     }
 
