@@ -172,6 +172,10 @@ pub enum Reply {
     /// From format 2, this comes ahead of [`Reply::Changes`]: the switch's pending changes, if any, whose
     /// senders have waited for them and still have time.
     Awaited(Vec<Seq>),
+    /// Likewise, its pending inverses.
+    Rollbacks(Vec<Seq>),
+    /// Likewise, if one of the changes writes a route for an address that a rewrite gives packets.
+    RewrittenInto,
 }
 
 /// The final verdict of one change, or of a step that belongs to no switch. The changes of an

@@ -16,6 +16,7 @@ mod stored;
 mod table;
 #[cfg(test)]
 mod tests;
+mod unchecked;
 mod undone;
 mod uninstalled;
 
@@ -35,6 +36,7 @@ use self::stored::Checkpoint;
 pub use self::stored::InheritedInstalls;
 use self::table::Clearance;
 pub use self::table::{INSTALL_WITHIN_US, InstallTable};
+use self::unchecked::UncheckedInverses;
 use self::undone::UndoneWhileClear;
 use self::uninstalled::LoggedRetractions;
 pub use self::uninstalled::{Uninstalled, UninstalledChange};
@@ -105,6 +107,7 @@ impl<T> Installs<T> {
         let inherited = InheritedInstalls::read(blobs, memory, last);
         let mut table = InstallTable::default();
         table.undone_while_clear = UndoneWhileClear::read(blobs);
+        table.unchecked_inverses = UncheckedInverses::read(blobs);
         Self {
             table,
             overtaking: Overtaking::default(),
@@ -140,6 +143,12 @@ impl<T> Installs<T> {
         let awaited = in_time.map(|id| &table.get(id).1);
         let awaited = awaited.filter(|it| it.facts.is_awaited || table.age_us(it) < WAIT_WITHIN_US);
         self.backlog.is_none().then(|| awaited.map(|it| it.seq).collect())
+    }
+
+    /// The switch's pending inverses.
+    pub fn rollbacks(&self, switch: SwitchId) -> Vec<Seq> {
+        let pending = self.table.of_switch(switch, 0..=u64::MAX).map(|id| &self.table.get(id).1);
+        pending.filter(|it| it.facts.is_rollback).map(|it| it.seq).collect()
     }
 
     /// Whether the change's inverse must write all its rules, even those whose recorded values stay.
@@ -211,8 +220,9 @@ impl<T> Installs<T> {
     }
 
     pub(crate) fn handle_rebuilt(&mut self, table: InstallTable, agents: &Pending, view: &View<T>) {
-        let stored = std::mem::replace(&mut self.table, table).undone_while_clear;
-        self.table.undone_while_clear.add_earlier(stored);
+        let stored = std::mem::replace(&mut self.table, table);
+        self.table.undone_while_clear.add_earlier(stored.undone_while_clear);
+        self.table.unchecked_inverses.add_earlier(stored.unchecked_inverses);
         self.overtaking.follow(&mut self.table, agents, view);
         self.backlog.take().into_iter().flatten().for_each(|event| self.handle(event));
         self.overtaking.inherit(&mut self.table, agents, view);
