@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_cluster::UninstalledChange;
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Fault, Header, Key, KeyRange, Name, Network, Position, Prefix, Row, Scope};
+use hopcheck_model::{Fault, Header, Key, KeyRange, Name, Network, Position, Prefix, Scope};
 
 use super::listing::Listing;
 use super::outage::Outage;
@@ -238,13 +238,8 @@ impl Outage {
 
     /// Whether it is critical, and the other is of addresses that never worked. That gets its own warning.
     fn outranks(&self, listed: &Sample) -> bool {
-        // A sweep of 0.7.0 may have left no debt for what it shows to have worked.
-        let shown = match self.sample.origin {
-            Origin::Verdict => self.finding.row,
-            _ => self.sample.fault.witness.finding,
-        };
         listed.is_mild
-            && shown == Some(Row::DeadEnd)
+            && !self.sample.has_worked
             && !(self.sample.is_mild || self.sample.is_lost_everywhere())
             && !listed.is_of_an_unlinked_port()
     }
@@ -327,7 +322,8 @@ impl Pages {
         let lookbacks =
             self.share_out_the_unnamed(&mut shares, listing, (broken, earlier), network);
         for (outage, own) in self.outages.iter().zip(&mut shares) {
-            if own.iter().all(|it| outage.outranks(it.listed)) {
+            // A sweep of 0.7.0 knows too little of what has worked.
+            if self.debts.is_exact && own.iter().all(|it| outage.outranks(it.listed)) {
                 own.clear();
             }
         }

@@ -54,6 +54,9 @@ pub(super) struct Sample {
     /// It rests on a route that isn't modelled, so it waits for the next sweep.
     #[serde(default)]
     pub is_unmodelled: bool,
+    /// A sweep took it for mild, but its step's verdict shows that it was delivered.
+    #[serde(default)]
+    pub has_worked: bool,
 }
 
 /// A step that has lost claims. Its switch tells it from one that a lost log had at the same position.
@@ -98,6 +101,7 @@ impl Sample {
             blast: None,
             awaited: BTreeSet::new(),
             is_unmodelled: false,
+            has_worked: false,
             fault,
         }
     }
@@ -333,7 +337,7 @@ impl Pages {
                 && sample.is_mild
                 && sample.is_shown_to_have_worked(ledger, &network)?
             {
-                sample.is_mild = false;
+                (sample.is_mild, sample.has_worked) = (false, true);
             }
             (sample.seen, sample.has_stood) = (now, true);
             standing.extend(is_plain.then_some((sample, header)));

@@ -370,11 +370,7 @@ fn a_translated_address_pages_beside_overlapping_faults() {
 
 #[test]
 fn but_only_warns_once_its_dead_end_is_gone_if_it_was_retired() {
-    check(991, false).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "a needless page")]
-fn known_issue_so_it_does_if_it_shared_its_alert_with_a_real_outage() {
-    check(427, false).unwrap();
+    for seed in [427, 991] {
+        check(seed, false).unwrap();
+    }
 }
