@@ -115,7 +115,6 @@ fn a_gated_file_whose_later_step_replaces_an_earlier_can_be_sent_again_and_finis
     assert_eq!(seqs(&cluster)[0], 6);
 }
 
-/// A busy machine may take any time over a single step, so longer and longer deadlines are tried, with fewer steps.
 #[test]
 fn a_retry_tells_of_the_recorded_steps_behind_one_that_has_been_overwritten() {
     let cluster = Cluster::fabric(&[]);
@@ -144,6 +143,7 @@ fn each_step_of_a_file_has_the_whole_deadline() {
     }
 }
 
+/// A busy machine may take any time over a single step, so longer and longer deadlines are tried, with fewer steps.
 #[test]
 fn even_one_that_is_begun_after_a_whole_deadline() {
     let cluster = Cluster::fabric(&[]);
