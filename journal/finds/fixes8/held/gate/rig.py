@@ -1,0 +1,1 @@
+../../../../../../wt/shared/bugs/record/recorder/rig.py

@@ -1,0 +1,1 @@
+../../../../wt/shared/bugs/agent/lab.py
