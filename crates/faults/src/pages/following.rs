@@ -238,10 +238,9 @@ impl Outage {
 
     /// Whether it is critical, and the other is of addresses that never worked. That gets its own warning.
     fn outranks(&self, listed: &Sample) -> bool {
-        listed.is_mild
-            && !self.sample.has_worked
-            && !(self.sample.is_mild || self.sample.is_lost_everywhere())
-            && !listed.is_of_an_unlinked_port()
+        let own = &self.sample;
+        let is_exempt = own.has_worked || own.is_mild || own.is_lost_everywhere();
+        listed.is_mild && !is_exempt && !listed.is_of_an_unlinked_port()
     }
 
     /// A prefix that is lost everywhere after an alert has fired is news, and gets its own.
