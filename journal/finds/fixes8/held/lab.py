@@ -1,1 +1,1 @@
-../../../../../wt/shared/bugs/agent/lab.py
+../../../../../shared/bugs/agent/lab.py

@@ -1,1 +1,1 @@
-../../../../../../wt/shared/bugs/record/recorder/rig.py
+../../../../../../shared/bugs/record/recorder/rig.py
