@@ -59,9 +59,7 @@ where
                     Happened::Response(response) => {
                         return Ok(response.map(|it| (it, (call, requests))));
                     }
-                    Happened::Failure(
-                        it @ (Failure::Stuck | Failure::Unread | Failure::Replaced),
-                    ) => {
+                    Happened::Failure(it @ (Failure::Stuck | Failure::Replaced)) => {
                         return Err(Status::unavailable(it.to_string()));
                     }
                     Happened::Failure(it @ Failure::OutOfOrder(_)) => {

@@ -7,7 +7,6 @@
 mod envelope;
 mod exact;
 mod greedy;
-mod members;
 mod relations;
 mod report;
 mod script;

@@ -8,7 +8,6 @@ mod claims;
 mod copies;
 mod deliveries;
 mod denies;
-mod drains;
 mod excuses;
 mod expects;
 mod fabric;
