@@ -34,11 +34,21 @@ fn a_search_for_unsafe_finds_a_change_with_a_late_finding() {
     }
 }
 
-#[test]
-fn a_judged_change_shows_its_verdict_behind_one_that_has_none_and_after_a_failover() {
+fn search_aside(cluster: &Cluster) -> mpsc::Receiver<Run> {
+    let (dir, server) = (cluster.dir.path().to_owned(), cluster.server.clone());
+    let (give, given) = mpsc::channel();
+    thread::spawn(move || {
+        give.send(Run::new(&dir, &["history", "--json", "--server", &server], ""))
+    });
+    given
+}
+
+/// A cluster with no verifiers, and a search under the leader that placed its two changes.
+/// `None` if that has handed over, as it may when its verifiers go, and the search has no answer.
+fn search_behind_a_stuck_change() -> Option<(Cluster, Run)> {
     let mut cluster = Cluster::fabric(&[]);
-    let verifiers = names_of(&cluster, "verifier");
-    verifiers.iter().for_each(|it| cluster.kill(it));
+    let leader = cluster.leader();
+    names_of(&cluster, "verifier").iter().for_each(|it| cluster.kill(it));
     let stuck = change("tor1", 1, &[route("10.1.2.0/24", &["up1"])]);
     eventually("it is recorded", || {
         cluster.run("submit", &["--deadline-ms", "200", "-"], &stuck).exits(3);
@@ -46,14 +56,23 @@ fn a_judged_change_shows_its_verdict_behind_one_that_has_none_and_after_a_failov
     });
     // No shard has to look at this one.
     cluster.submit(&change("tor2", 1, &[])).exits(0);
-    assert_eq!(found(&cluster, &[]), ["tor2 1 safe", "tor1 1 unknown deadline"]);
-
-    cluster.change_leader();
-    let (dir, server) = (cluster.dir.path().to_owned(), cluster.server.clone());
-    let (give, given) = mpsc::channel();
-    thread::spawn(move || {
-        give.send(Run::new(&dir, &["history", "--json", "--server", &server], ""))
+    let given = search_aside(&cluster);
+    let run = eventually("it is answered, or another node leads", || match given.try_recv() {
+        Ok(run) => Some(Some(run)),
+        Err(_) => (cluster.leader() != leader).then_some(None),
     });
+    Some((cluster, run?))
+}
+
+#[test]
+fn a_judged_change_shows_its_verdict_behind_one_that_has_none_and_after_a_failover() {
+    let scene = (0..5).find_map(|_| search_behind_a_stuck_change());
+    let (mut cluster, run) = scene.expect("some leader stays");
+    assert_eq!(run.exits(0).verdicts(), ["tor2 1 safe", "tor1 1 unknown deadline"]);
+
+    let verifiers = names_of(&cluster, "verifier");
+    cluster.change_leader();
+    let given = search_aside(&cluster);
     // The new leader can't tell which of them had been judged, so it has no answer to give yet.
     let early = given.recv_timeout(Duration::from_secs(5));
     verifiers.iter().for_each(|it| cluster.restart(it));
