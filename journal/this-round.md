@@ -3,11 +3,72 @@
 The round only fixes bugs, and has four sessions. All helpers and testers are models.
 [finds/open.tsv](finds/open.tsv) lists the open bugs that have scripts, and CI runs them as expected failures. Delete a row when you mend its bug.
 
-## Session 3 of 4 (2027-01-09): under way
+## Session 3 of 4 (2027-01-09): done. Session 4 is next, and is the last
 
-It has brought the second session's fixes back. [The promise check's failure](bugs/first-backlog-leaves-loops-unchecked.md) was an older bug, and a fault of the checker.
+It brought the second session's fixes back. [What had kept them out](bugs/first-backlog-leaves-loops-unchecked.md) was an older bug, which is still open, and a fault of the checker.
+Also mended: two ways to lose changes, a false `safe` after a panic, K44, K53, most finds on installs, pages5's finds, and two causes of K54.
 
-## Session 2 of 4 (2027-01-09): taken out again
+**Main has the code of 070fe6b5, with one test mended. The later fixes wait on the branch `session-3` (33f2332c):** `git revert f08dc442` brings them back.
+They are the stalls', the alerts' (operator6 1 to 4, and 5 in part), the last of the pages (operator6 6 to 8; pages7 1 to 3, 5, 6 and 8), fixes8 3, and the old, stricter `each_step_of_a_file_has_the_whole_deadline`.
+Those finds' scripts and controls pass there, but for operator6 5's. In CI, the branch passed clippy and every `cli` test but one, which [hung](bugs/search-test-hangs-after-a-handover.md) too late for another run.
+Most other Rust tests had passed on or just before it. The upgrade check and Python's tests haven't run on it.
+
+| tester | build | finds | new since 0.7.0 or the build before | still open on the branch |
+|---|---|---|---|---|
+| record6 | fdfba016 | 6 | 1 | 1, and 5 only gets an `unchecked` line |
+| connect6 | fdfba016 | 9 | 3 | 3 and 7 in part |
+| operator6 | fdfba016 | 8 | 5 | 5 in part |
+| fixes7 | 0951916a | 7 | 4 | 1, 5, 6, 7 |
+| pages7 | 0951916a | 11 | 4 | 4, 7, 9, 10, 11 |
+| fixes8 | eb882531 | 6 | 3 | all but 3 |
+
+None found lost data. We undid two fixes: the wait for a shrinking lag, and the mark for a gNMI switch's missed states.
+
+### What comes next
+
+1. **Bring the branch back.** Then run the simulation's wide seeds (`log`, `rejoining`, `histories`, `restores`, `lost-disks`, `congestion`), and seed 60207 on starved cores. Neither has met the back-off of elections together with the gate's fix.
+2. **Wrong answers in `open.tsv`:** fixes8 1 and 2, fixes7 1, 5 and 6, then pages7's.
+3. **No attempt yet** at record6 1, or at the gate's blindness to reports that wait for their turn. An untimed step could be dated after the reports that the leader has, at the cost of rewinds.
+4. **Issue 59's release checks,** none of which has been done on this code: the independent record after the last fix, all of the shared scripts, a real upgrade, the installs and the version.
+5. K55, the storm's senders, verifiers that replay the rewind window, K83, K90, K47, K49 and K50. Incidents haven't been run at full size.
+6. **A stall of the candidate's third plain run** has now shown in all three sessions' benchmarks (61, 58 and 120 ms), and in none of 0.7.0's. Nobody has traced it.
+
+### Checks that are owed
+
+- **No tester has tried** the stalls' fixes (intents' ranges and `Gates::new` are under verdicts), the alerts', the last two batches of pages, the gate's reservation, or `Connection::listen`.
+- **Second readers** are in [reader8](finds/reader8/FINDS.md), fixes7, pages7 and fixes8. Still to tighten: reader8's list, and `installs_take_no_seq…`, which fixes7 7 can fail on busy cores. The rewritten shut rule of `paging/model.rs` has had no reader.
+  Reader8 also rules that several assumptions are avoidable, and so belong in the known issues. They haven't been moved.
+- **Never seen to fail:** the four tests of overtaking reports, the six of alerts, about nine of pages, the agent's two of inverses, and those of `presence.rs` and slow readers. The testers' scripts showed most of those bugs.
+- **Open bugs with no expected failure:** K14, K50, K54, K84, record6 5's loop, the gate's blindness to waiting reports, a gNMI switch's missed states, and those known only by reading.
+- At a load of 800, CI on ac047041 failed three tests. The promise check broke `OnlyTime` in a storm of elections, before the back-off. An agent's test lost a neighbour entry, and is mended. `each_step_of_a_file_has_the_whole_deadline` needs free cores. Main has a replacement that fixes8 rules less strict, and the branch has both.
+
+### Formats
+
+- **Only in format 2:** `Reply::Rollbacks` (d5644a38) and `Reply::RewrittenInto` (62018ee5).
+- **Ledger values:** a trailing time in `gate.owed` (f509f5e7), `gate.undone-while-clear.N` (213c3ac9) and `gate.unchecked-inverses` (6dd3d254).
+- **JSON fields of the pages:** `shut` (cf4f7b99), `has_lost_a_lapse` (934f64f4). Only on the branch: `unexpected` (2500452a), `is_exact` (4a8fcc00) and `has_worked` (bc6d0a75).
+
+### Cost
+
+Full-size `bench larkspur --seconds 30 --seed 5101 --recheck 0`, old and new in turn, on a commit of the branch. No answer was wrong or missing.
+
+| | 62fe8025 | 386ca4c1 |
+|---|---|---|
+| plain, p99 in ms | 9.3, 8.2, 7.7 | 9.0, 8.9, 10.0 |
+| plain, worst second | 13.4, 11.2, 10.8 | 13.9, 12.5, 120 |
+| leader killed, p99 | 12.6, 12.2, 11.6 | 11.5, 13.5, 12.9 |
+| leader killed, worst second | 198, 183, 174 | 180, 196, 201 |
+
+The nodes take 5% more CPU, verifiers 3% more memory, and log nodes 6% more. After the kill, the largest log node takes 24% more.
+
+### Lessons
+
+- `nice` does nothing between sessions here, so CI needs the helpers to stop. Beside eight of them it took 42 minutes to reach its first failure.
+- Run a new test of real processes a dozen times before it is merged. One that passed for its author failed 9 times in 12.
+
+## Session 2 of 4 (2027-01-09): taken out at its end
+
+This is as it stood then. `git show 3423aee1:journal/this-round.md` has its formats and the checks that it owed.
 
 **None of this session's fixes is in main.** Main has the code of 7c3bbb71, the last that passed CI. The fixes are on the branch `session-2` (3423aee1), and in main's history: `git revert 40452a04` brings them back, with their journal and the testers' scripts.
 
