@@ -13,3 +13,6 @@ By reading, the handover comes when the leader has lost its verifiers and a foll
 **Test.** That test. We didn't force a handover to try the new path.
 
 **Cost.** None.
+
+A second reader, a model, ruled the old test wrong and the new one as strict on answers. It is looser in passing over up to four handovers, and its last wait has no limit.
+The handover has no expected failure.
