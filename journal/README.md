@@ -13,6 +13,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [load-and-cleared-changes](load-and-cleared-changes.md), [real-dumps-on-the-new-engine](real-dumps-on-the-new-engine.md): its costs.
 - [audits-by-marks](audits-by-marks.md): an audit searches the proof's marks. Since then: [audits-on-a-bad-day](audits-on-a-bad-day.md), [diffs-of-many-changes](diffs-of-many-changes.md), [sweeps-on-snapshots](sweeps-on-snapshots.md).
 - [broad-steps-beside-outages](broad-steps-beside-outages.md): summaries of marks, and classes that are cleared by precedent.
+- [hangs-and-slowness](hangs-and-slowness.md): which known stalls are hangs, and memory under churn.
 - [snapshots](snapshots.md): slow steps are checked on copy-on-write snapshots.
 - [many-filters](many-filters.md): what made networks with many ACLs slow, and what still does.
 - [tunnels](tunnels.md), [rewrites-in-the-proof](rewrites-in-the-proof.md): what a rewrite means, and how it is checked.

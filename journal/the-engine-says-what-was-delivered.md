@@ -23,7 +23,7 @@ Loading the ACLs into the sweep's own plain tables was dropped on paper: it woul
 `paging/judge.rs` knows no rules, root causes or sweeps. For 30 headers it notes whether each of the from-scratch checker's findings began under an `expect`, and whether the header was delivered. It then holds the webhook's alerts to that.
 Its networks have a border with an ACL, NAT, tunnels, a declared bridge and an intent, and its histories have edits, waivers, failovers, shard cuts and sweeps at any moment. Its author also wrote the fixes.
 
-The suite runs 90 seeds, and the same with a firewalled rack. [What is left](pages-that-stay-wrong.md) has the results of more.
+The suite runs 90 seeds, and the same with a firewalled rack. The eight of the first 1,000 that failed now pass, but all 1,000 weren't run again on the final code. [What is left](pages-that-stay-wrong.md) has the failures that are known.
 
 On the old code it failed, but that run had two mistakes of its own, and wasn't repeated without them.
 

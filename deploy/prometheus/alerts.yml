@@ -4,16 +4,19 @@ groups:
     rules:
       - alert: HopcheckCannotJudge
         # Only a leader has this metric. So a job also counts if it lacks it, and is named so or has had a node within a day.
+        # A leader stays one while most of the log's nodes can't write, but acknowledges nothing.
         expr: >-
           max by (job) (hopcheck_cluster_ready) == 0
           or (max by (job) (max_over_time(hopcheck_ready[1d])) unless max by (job) (hopcheck_cluster_ready)) and on (job) up
           or max by (job) (up{job=~"hopcheck.*"}) unless max by (job) (hopcheck_cluster_ready)
           or absent(hopcheck_cluster_ready) unless on () up{job=~"hopcheck.*"}
+          or 2 * sum by (job) (1 - hopcheck_log_disk_trouble) <= count by (job) (max by (job, node) (hopcheck_node_up{role="log"}))
+          and max by (job) (hopcheck_log_disk_trouble) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The cluster gives no verdicts"
-          description: "The log has no leader, or a shard has no replica. Run `hopcheck status`, and start the nodes that are down."
+          description: "The log has no leader or too few nodes that can write, or a shard has no replica. Run `hopcheck status`, and start the nodes that are down."
       - alert: HopcheckDiskTrouble
         expr: hopcheck_log_disk_trouble == 1
         labels: {severity: critical}

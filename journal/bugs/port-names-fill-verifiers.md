@@ -12,6 +12,6 @@
 
 **Tests.** In `crates/tables/src/mask.rs`.
 
-**Still open.** The names themselves stay until the replica is built again. A set with both an old port and a new one spans all between.
+The names themselves stay until the replica is built again, [which it now is](replica-keeps-what-it-no-longer-needs.md). Until then, a set with both an old port and a new one spans all between.
 
 **Cost.** A set takes 8 bytes more. We didn't measure the speed.

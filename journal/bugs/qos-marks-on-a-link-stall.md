@@ -12,4 +12,4 @@
 
 **Tests.** In `crates/compare/tests/bulk.rs`: `a_reroute_beside_many_marks_on_a_link_is_judged`.
 
-**Cost.** None. The work is still the square of the filters: that scene takes some seconds.
+**Cost.** None. The work is the square of the filters until the search's budget ends, and the walk then judges the step. In a release build on busy cores, 300, 600 and 1,200 marks took 2.8, 7.0 and 6.8 s, and all were `safe`. So what is left is slowness.

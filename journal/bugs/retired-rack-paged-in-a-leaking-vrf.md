@@ -6,7 +6,7 @@
 
 **Cause.** A withdrawal retired only the debts of its route's VRF. The other VRF may even be another shard's.
 
-**Fix.** For debts that no claim made, a sweep also follows the same addresses' routes in the VRFs that rewrites lead to (`sweep/leaks.rs`). The `expect` must cover the leaking VRF.
+**Fix.** For debts that no claim made, a sweep also follows the same addresses' routes in the VRFs that they are leaked to (`sweep/leaks.rs`). The `expect` must cover the leaking VRF.
 
 **Test.** The first two in `crates/faults/tests/tracking/paging/relays.rs`.
 

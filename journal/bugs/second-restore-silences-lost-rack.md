@@ -10,4 +10,4 @@
 
 **Test.** `an_older_backup_that_was_restored_first_silences_nothing` and `a_second_restore_before_the_resyncs_keeps_what_the_first_had_learnt` in `paging/copies.rs`.
 
-**Cost.** What only such a log expected pages.
+**Cost.** What only such a log expected paged, until [a later fix](second-restore-pages-expected-fault.md).

@@ -12,4 +12,10 @@
 
 **Tests.** In `crates/compare/tests/bulk.rs`: `intents_for_all_of_many_vrfs_are_set`.
 
-**Cost.** None. Setting intents still holds up the shard for their number times the switches that their packets can reach.
+**What was left.** Setting intents held up the shard for their number times the switches that their packets can reach: 59 s for one on each of 6,000 racks, in a release build on busy cores.
+Intents that differ only in `from` now share a range, once a path has come into it. No path leaves a range, so the union is still one. Only a range that clears its intent is shared, so none is searched more for it.
+`an_intent_for_each_rack_takes_work_in_proportion_to_the_racks` counts the next hops, and `intents_that_differ_only_in_their_starts_get_the_same_answers` has the from-scratch checker judge.
+
+**Still open.** Thousands of intents that each have another match, and whose packets all go everywhere, still cost that product, outside every budget. With one for each rack's prefix, 6,000 take under a second.
+
+**Cost.** None is known.

@@ -1,4 +1,4 @@
-# A storm of long witnesses filled verifiers and the leader (partly open)
+# A storm of long witnesses filled verifiers and the leader
 
 **Found by** the model tester `stalls`.
 
@@ -16,8 +16,6 @@ A plain stop would deadlock, since an alarm is weighed at a later position befor
 The leader's tracker also decoded all the witnesses of a round at once. It now reads 1,024 steps' at a time. No test shows that. In one run each, the leader passed 1 GiB after 61 s
 without it, and was at 702 MiB after 69 s with it, when the script ended.
 
-**Still open.** A gateway passes 1 GiB. By reading, its windows count lines, a call may have 16,384, and they are let in before any witness is known. So it keeps whatever its clients have yet to read.
-To stop reading the leader would let one slow client hold up the rest, and a narrow first window would hold back acknowledgements while verifiers are down.
-It should drop unread witnesses and ask for them again. We didn't begin that, and only the tester's script shows it.
+A gateway still passed 1 GiB. [That had other causes](storm-fills-gateways.md).
 
 **Cost.** Thousands of alarms behind one slow step, or beside a paused gateway, now come at about 5,000 a second for each shard.

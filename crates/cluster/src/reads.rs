@@ -5,23 +5,18 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hopcheck_engine::{Engine, Settings};
-use hopcheck_gate::FORGOTTEN;
-use hopcheck_ledger::{Error, Ledger, Placed, Placement, Query};
-use hopcheck_model::{
-    Change, Judgement, KeyRange, Notice, Op, Position, Scope, Seq, SwitchId, Targets,
-};
-use hopcheck_order::Refusal;
+use hopcheck_ledger::{Error, Ledger, Placed, Query};
+use hopcheck_model::{Judgement, KeyRange, Notice, Op, Position, Scope, Seq, SwitchId, Targets};
 use hopcheck_order::review::{Memory, Recall};
 
 pub use crate::inverses::next_inverse;
 use crate::leader::{
-    Bucket, FilterTable, Inheritance, Tag, Weights, answer_of, check_time_state, load_of,
-    memory_in, weight,
+    Bucket, FilterTable, Inheritance, Weights, check_time_state, load_of, memory_in, weight,
 };
 pub use crate::lookups::for_gate;
-use crate::message::{Answer, Assignment, Feed, FeedMode, Need, Supply};
-use crate::old_repeats;
+use crate::message::{Assignment, Feed, FeedMode, Need, Supply};
 pub use crate::parts::{STACK_BYTES, side_by_side};
+pub use crate::repeats::Repeats;
 use crate::replica::is_judged_in_place;
 pub use crate::touched::touched;
 pub use crate::undone_edits::undoing;
@@ -331,78 +326,4 @@ pub fn feeds(
         (end, steps.into())
     };
     Ok(bounds[1..].iter().map(feed).collect())
-}
-
-/// For [`Output::LookUp`](crate::Output::LookUp).
-pub fn repeats(ledger: &Ledger, repeats: &[(Tag, Change)]) -> Result<Vec<(Tag, Answer)>, Error> {
-    let find = |(_, change): &(Tag, Change)| ledger.find(change.switch, change.seq);
-    let placements: Vec<_> = repeats.iter().map(find).collect::<Result<_, _>>()?;
-    // They come switch by switch, and are read by position.
-    let mut order: Vec<usize> = (0..repeats.len()).collect();
-    order.sort_by_key(|&index| match placements[index] {
-        Placement::Placed { position, .. } => Some(position),
-        _ => None,
-    });
-    let is_old = |index: &usize| placements[*index] == Placement::NotRetained;
-    let old = Vec::from_iter(order.iter().copied().filter(is_old).map(|index| &repeats[index].1));
-    let mut old =
-        if old.is_empty() { Vec::new() } else { old_repeats::answers(ledger, &old)? }.into_iter();
-    let mut reader = StoredVerdicts { ledger, stretch: Vec::new() };
-    let answer = |index: usize| {
-        let (tag, change) = &repeats[index];
-        if is_old(&index) {
-            return Ok((*tag, old.next().expect("each has an answer")));
-        }
-        match repeat(&mut reader, change, placements[index]) {
-            Err(Error::NotRetained { .. }) => Ok((*tag, Answer::Refused(FORGOTTEN.into()))),
-            answer => Ok((*tag, answer?)),
-        }
-    };
-    order.into_iter().map(answer).collect()
-}
-
-fn repeat(
-    stored: &mut StoredVerdicts,
-    change: &Change,
-    placement: Placement,
-) -> Result<Answer, Error> {
-    let refused = |refusal: Refusal| Ok(Answer::Refused(refusal.to_string()));
-    match placement {
-        Placement::Placed { position, digest } if digest == change.ops_digest() => {
-            stored.get(position)
-        }
-        Placement::Placed { .. } => refused(Refusal::OtherOps),
-        Placement::Skipped => refused(Refusal::Skipped),
-        Placement::NotRetained => Ok(Answer::Refused(FORGOTTEN.into())),
-        // The ledger was replaced by a peer's copy meanwhile, so this node no longer leads.
-        Placement::NotPlaced => Err(Error::Interrupted),
-    }
-}
-
-/// Repeats are of nearby positions, so verdicts are read a stretch at a time.
-struct StoredVerdicts<'a> {
-    ledger: &'a Ledger,
-    stretch: Vec<(Position, Answer)>,
-}
-
-impl StoredVerdicts<'_> {
-    const STRETCH: u64 = 256;
-
-    fn get(&mut self, position: Position) -> Result<Answer, Error> {
-        let find = |stretch: &[(Position, Answer)]| {
-            stretch.binary_search_by_key(&position, |it| it.0).ok()
-        };
-        if find(&self.stretch).is_none() {
-            let before = position.0 - 1;
-            let after = (before - before % Self::STRETCH).max(self.ledger.oldest().0).min(before);
-            let verdicts = self.ledger.verdicts(Position(after)).take(Self::STRETCH as usize);
-            let answer = |(placed, judgement): (Placed, Judgement)| {
-                let judgement = Some(&judgement).filter(|it| **it != Judgement::default());
-                let unchecked = placed.stamp.is_some_and(|stamp| stamp.unchecked);
-                (placed.position, answer_of(placed.position, judgement, unchecked))
-            };
-            self.stretch = verdicts.map(|it| it.map(answer)).collect::<Result<_, _>>()?;
-        }
-        Ok(self.stretch[find(&self.stretch).ok_or(Error::Interrupted)?].1.clone())
-    }
 }

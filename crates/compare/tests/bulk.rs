@@ -4,6 +4,7 @@ mod fabric;
 mod patience;
 
 use hopcheck_compare::Case;
+use hopcheck_engine::Hits;
 use hopcheck_model::{Expect, Interval, Kind, Match, Step, json};
 use serde_json::{Value, json};
 
@@ -293,4 +294,34 @@ fn so_are_new_subscribers_among_many_ports_with_source_guards() {
             assert!(engine.judge(&change(&case, "leaf0", subscriber(it)).into()).is_safe());
         }
     });
+}
+
+#[test]
+fn no_suspect_of_a_blocklist_reads_the_whole_list() {
+    for count in [500, 5_000] {
+        let case = fabric(8, 4, 1);
+        let mut engine = loaded(&case);
+        let list = change(&case, "leaf0", (0..count).map(|it| deny(7 * it, it)));
+        assert!(engine.judge(&list.into()).is_safe());
+        let Hits { swept_blocks, swept_edits, .. } = engine.hits();
+        assert!(swept_blocks > 100 && swept_edits < 10 * swept_blocks, "{:?}", engine.hits());
+    }
+}
+
+#[test]
+fn an_intent_for_each_rack_takes_work_in_proportion_to_the_racks() {
+    for leaves in [100, 1000] {
+        let case = fabric(leaves, 2, 1);
+        let intent = |it| {
+            let line = json!({"id": format!("i{it}"), "must": "not_reach", "match": {"dport": 23},
+                "from": [{"switch": format!("leaf{it}")}], "to": [{"switch": "spine*"}]});
+            json::parse_held_intent(&case.network, line.to_string().as_bytes()).unwrap()
+        };
+        let mut engine = loaded(&case);
+        engine.apply(&Step { intents: Some((0..leaves).map(intent).collect()), ..Step::default() });
+        let hops = engine.hits().intent_range_hops as usize;
+        assert!((leaves..20 * leaves).contains(&hops), "{hops} for {leaves}");
+        let step = change(&case, "spine1", [route("10.0.7.7", json!("deliver"))]);
+        assert_eq!(engine.judge(&step.into()).kinds(), [Kind::Intent]);
+    }
 }

@@ -1,8 +1,8 @@
 //! The engine against the from-scratch checker.
 
-use hopcheck_compare::{Case, Features, compare_seeds, shared_folder};
+use hopcheck_compare::{Case, Features, Tally, compare, compare_seeds, random_case, shared_folder};
 use hopcheck_engine::Engine;
-use hopcheck_model::Scope;
+use hopcheck_model::{Intent, Name, Place, Scope};
 use hopcheck_needs::needs;
 use rayon::prelude::*;
 
@@ -20,6 +20,27 @@ fn random_networks_get_the_same_answers_and_reach_every_shortcut() {
     {
         assert!(tally.get(name) > 50, "{name}\n{tally}");
     }
+}
+
+#[test]
+fn intents_that_differ_only_in_their_starts_get_the_same_answers() {
+    let tallies = (0..150).into_par_iter().map(|seed| {
+        let features = Features { no_rewrites: true, tiers: seed % 2 == 0, ..Features::default() };
+        let mut case = random_case(seed, features);
+        let names = case.network.switches().map(|it| case.network.switch_name(it.0)).take(6);
+        let names = Vec::from_iter(names.cloned());
+        let apart = |intent: &Intent, switch: &Name| Intent {
+            id: format!("{}-{switch}", intent.id).into(),
+            from: Some(vec![Place { switch: switch.clone(), port: None }]),
+            ..intent.clone()
+        };
+        let intents = case.intents.iter().take(2);
+        case.intents = intents.flat_map(|it| names.iter().map(move |own| apart(it, own))).collect();
+        case.intents.sort_by(|a, b| a.id.cmp(&b.id));
+        compare(&case).unwrap_or_else(|mismatch| panic!("seed {seed}, {mismatch}"))
+    });
+    let tally = tallies.reduce_with(Tally::merge).unwrap();
+    assert!(tally.get("new: intent") > 50, "{tally}");
 }
 
 #[test]

@@ -59,7 +59,9 @@ where
                     Happened::Response(response) => {
                         return Ok(response.map(|it| (it, (call, requests))));
                     }
-                    Happened::Failure(it @ (Failure::Stuck | Failure::Replaced)) => {
+                    Happened::Failure(
+                        it @ (Failure::Stuck | Failure::Unread | Failure::Replaced),
+                    ) => {
                         return Err(Status::unavailable(it.to_string()));
                     }
                     Happened::Failure(it @ Failure::OutOfOrder(_)) => {

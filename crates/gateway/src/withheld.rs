@@ -64,7 +64,7 @@ fn recorded_by(verdict: &LineVerdict) -> Option<Install> {
     let verdict = match verdict {
         LineVerdict::Safe { .. } => return None,
         LineVerdict::Encoded(it) => it.decode_verdict().ok()?,
-        LineVerdict::Witnessed { own, .. } => *own.clone(),
+        LineVerdict::Witnessed { own, .. } | LineVerdict::Packed { own, .. } => *own.clone(),
     };
     let (switch, seq) =
         verdict.switch.zip(verdict.seq).filter(|_| verdict.recorded == Some(true))?;

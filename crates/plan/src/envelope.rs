@@ -4,6 +4,7 @@ use foldhash::HashMap;
 use hopcheck_model::SwitchId;
 
 use crate::Round;
+use crate::members::Members;
 use crate::script::passes;
 use crate::trial::Trial;
 
@@ -13,14 +14,15 @@ pub fn start_round(trial: &mut Trial, left: &[usize]) -> Round {
     let ready =
         left.iter().copied().filter(|&it| !relations.touches_everything(it) && trial.is_ready(it));
     let ready: Vec<usize> = ready.collect();
-    let mut by_switch: HashMap<SwitchId, Vec<usize>> = HashMap::default();
+    let mut by_switch: HashMap<SwitchId, Members> = HashMap::default();
     let (mut round, mut stirring) = (Round::new(), Vec::new());
     for (&change, (judgement, stirs)) in ready.iter().zip(trial.judge_each(&ready)) {
         let switch = trial.switch_of(change);
         let own = by_switch.entry(switch).or_default();
-        if passes(&judgement) && !own.iter().any(|&other| relations.overlap(other, change)) {
+        let footprint = relations.footprint(change);
+        if passes(&judgement) && own.overlapping(footprint, 0).is_some() {
             stirring.extend(stirs.then_some(switch));
-            own.push(change);
+            own.add(change, footprint);
             round.push(change);
         }
     }

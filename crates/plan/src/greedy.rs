@@ -1,5 +1,6 @@
 //! Rounds for a large part, filled one change at a time.
 
+use crate::members::Members;
 use crate::trial::Trial;
 use crate::{Round, envelope};
 use foldhash::HashSet;
@@ -27,7 +28,9 @@ pub fn fill_rounds(trial: &mut Trial, part: &[usize]) -> Option<Vec<Round>> {
                 (next_try, pause) = (rounds.len() + pause, pause + pause.div_ceil(2));
             }
         }
-        left.retain(|&change| !joins(trial, &mut round, change));
+        let mut members = members_of(trial, &round);
+        left.retain(|&change| !joins(trial, &mut members, change));
+        let round = members.all;
         if round.is_empty() {
             return None;
         }
@@ -40,31 +43,33 @@ pub fn fill_rounds(trial: &mut Trial, part: &[usize]) -> Option<Vec<Round>> {
 /// Cuts a safe order of the part into runs that can each be a round.
 pub fn cut_into_rounds(trial: &mut Trial, part: &[usize], order: &[usize]) -> Vec<Round> {
     trial.set(part, |_| false);
-    let (mut rounds, mut round) = (Vec::new(), Round::new());
+    let (mut rounds, mut round) = (Vec::new(), Members::default());
     for &change in order {
         if !joins(trial, &mut round, change) {
-            trial.set(&round, |_| true);
-            rounds.push(std::mem::replace(&mut round, vec![change]));
+            trial.set(&round.all, |_| true);
+            rounds.push(std::mem::replace(&mut round, members_of(trial, &[change])).all);
         }
     }
-    rounds.push(round);
+    rounds.push(round.all);
     rounds
+}
+
+fn members_of(trial: &Trial, round: &[usize]) -> Members {
+    let mut members = Members::default();
+    round.iter().for_each(|&it| members.add(it, trial.relations().footprint(it)));
+    members
 }
 
 /// Adds the change if any order of the round is still safe with it. No member is applied.
 ///
 /// Only the headers that the change touches can fare differently for its joining, and they depend
 /// only on the members that overlap it.
-fn joins(trial: &mut Trial, round: &mut Round, change: usize) -> bool {
+fn joins(trial: &mut Trial, round: &mut Members, change: usize) -> bool {
     if !trial.is_ready(change) {
         return false;
     }
-    let relations = trial.relations();
-    let overlapping = round.iter().copied().filter(|&member| relations.overlap(member, change));
-    let mut group: Vec<usize> = overlapping.take(MOST_OVERLAPS + 1).collect();
-    if group.len() > MOST_OVERLAPS {
-        return false;
-    }
+    let footprint = trial.relations().footprint(change);
+    let Some(mut group) = round.overlapping(footprint, MOST_OVERLAPS) else { return false };
     group.insert(0, change);
     let subsets = 1usize << group.len();
     // Most that fail do so with no other member applied, so that is tried before all the rest.
@@ -79,6 +84,8 @@ fn joins(trial: &mut Trial, round: &mut Round, change: usize) -> bool {
         trial.all_passed()
     });
     trial.set(&group, |_| false);
-    round.extend(safe.then_some(change));
+    if safe {
+        round.add(change, footprint);
+    }
     safe
 }

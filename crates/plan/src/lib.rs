@@ -7,6 +7,7 @@
 mod envelope;
 mod exact;
 mod greedy;
+mod members;
 mod relations;
 mod report;
 mod script;

@@ -3,11 +3,22 @@
 use foldhash::HashMap;
 use hopcheck_model::{Change, Footprint, Seq, SwitchId, Targets, Written};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+/// What must be in an earlier round than a change.
+pub enum Awaited {
+    Change(usize),
+    /// By their places in the [queue](Relations::queue).
+    Queued(RangeInclusive<usize>),
+}
 
 pub struct Relations {
     footprints: Vec<Footprint>,
-    /// For each change, those that must be in an earlier round.
+    /// For each change, what must be in an earlier round. Past the changes come those of the `queue`, each of
+    /// which stands for its switch's up to there. Spelled out, a chain of `after`s would take their square.
     before: Vec<Vec<usize>>,
+    /// The changes that some `after` waits for, by switch and `seq`, each with where its switch's begin.
+    queue: Vec<(usize, usize)>,
     /// For each change, its `after` entries that name no change of the set.
     outside: Vec<Vec<(SwitchId, Seq)>>,
     /// Every change, each after those that must come before it.
@@ -17,28 +28,39 @@ pub struct Relations {
 impl Relations {
     /// `targets` are those of the rewrites that stand. Fails with the changes that wait for a cycle.
     pub fn of(changes: &[Change], targets: Targets) -> Result<Relations, Vec<usize>> {
-        let footprints = footprints(changes, targets);
-        let mut before = same_keys(changes);
-        let mut outside = vec![Vec::new(); changes.len()];
-        let mut numbered: HashMap<SwitchId, Vec<usize>> = HashMap::default();
-        for (index, change) in changes.iter().enumerate().filter(|(_, it)| it.seq > Seq(0)) {
-            numbered.entry(change.switch).or_default().push(index);
-        }
+        let (footprints, count) = (footprints(changes, targets), changes.len());
+        let (mut before, queue) = (same_keys(changes), queue(changes));
+        let mut outside = vec![Vec::new(); count];
+        let name = |&(index, _): &(usize, usize)| (changes[index].switch, changes[index].seq);
         for (index, change) in changes.iter().enumerate() {
             for &(switch, seq) in &change.after {
-                let named = numbered.get(&switch).map_or(&[][..], Vec::as_slice);
-                before[index].extend(named.iter().filter(|&&other| changes[other].seq <= seq));
-                if named.iter().all(|&other| changes[other].seq != seq) {
+                let last = queue.partition_point(|it| name(it) <= (switch, seq)).checked_sub(1);
+                let last = last.filter(|&it| name(&queue[it]).0 == switch);
+                before[index].extend(last.map(|it| count + it));
+                if last.is_none_or(|it| name(&queue[it]).1 != seq) {
                     outside[index].push((switch, seq));
                 }
             }
         }
-        let order = in_order(&before)?;
-        Ok(Relations { footprints, before, outside, order })
+        for (place, &(index, first)) in queue.iter().enumerate() {
+            let earlier = (place > first).then(|| count + place - 1);
+            before.push([index].into_iter().chain(earlier).collect());
+        }
+        let only_changes = |all: Vec<usize>| all.into_iter().filter(|&it| it < count).collect();
+        let order = in_order(&before).map(only_changes).map_err(only_changes)?;
+        Ok(Relations { footprints, before, queue, outside, order })
     }
 
-    pub fn before(&self, change: usize) -> &[usize] {
-        &self.before[change]
+    /// The changes that some `after` waits for.
+    pub fn queue(&self) -> impl Iterator<Item = usize> {
+        self.queue.iter().map(|it| it.0)
+    }
+
+    pub fn before(&self, change: usize) -> impl Iterator<Item = Awaited> {
+        self.before[change].iter().map(|&other| match other.checked_sub(self.footprints.len()) {
+            None => Awaited::Change(other),
+            Some(last) => Awaited::Queued(self.queue[last].1..=last),
+        })
     }
 
     pub fn outside_waits(&self, change: usize) -> &[(SwitchId, Seq)] {
@@ -49,7 +71,12 @@ impl Relations {
         self.footprints[change] == Footprint::Everything
     }
 
+    pub fn footprint(&self, change: usize) -> &Footprint {
+        &self.footprints[change]
+    }
+
     /// Whether some header is touched by both.
+    #[cfg(test)]
     pub fn overlap(&self, a: usize, b: usize) -> bool {
         match (&self.footprints[a], &self.footprints[b]) {
             (Footprint::Routes(a), Footprint::Routes(b)) => a
@@ -65,10 +92,12 @@ impl Relations {
         if self.footprints.contains(&Footprint::Everything) {
             return vec![self.order.clone()];
         }
-        let mut leaders: Vec<usize> = (0..self.order.len()).collect();
+        let mut leaders: Vec<usize> = (0..self.before.len()).collect();
+        for (index, earlier) in self.before.iter().enumerate() {
+            earlier.iter().for_each(|&other| join(&mut leaders, index, other));
+        }
         let mut routes = Vec::new();
         for (index, footprint) in self.footprints.iter().enumerate() {
-            self.before[index].iter().for_each(|&other| join(&mut leaders, index, other));
             if let Footprint::Routes(own) = footprint {
                 routes.extend(own.iter().map(|&(vrf, dst)| (vrf, dst, index)));
             }
@@ -98,6 +127,18 @@ fn footprints(changes: &[Change], mut targets: Targets) -> Vec<Footprint> {
         false => Footprint::of(&change.ops),
     };
     changes.iter().map(footprint).collect()
+}
+
+fn queue(changes: &[Change]) -> Vec<(usize, usize)> {
+    let mut last = HashMap::<SwitchId, Seq>::default();
+    for &(switch, seq) in changes.iter().flat_map(|it| &it.after) {
+        last.entry(switch).and_modify(|it| *it = seq.max(*it)).or_insert(seq);
+    }
+    let is_awaited = |it: &Change| it.seq > Seq(0) && Some(&it.seq) <= last.get(&it.switch);
+    let mut all = Vec::from_iter((0..changes.len()).filter(|&it| is_awaited(&changes[it])));
+    all.sort_by_key(|&it| (changes[it].switch, changes[it].seq));
+    let first = |own: usize| all.partition_point(|&it| changes[it].switch < changes[own].switch);
+    all.iter().map(|&it| (it, first(it))).collect()
 }
 
 /// For each change, the earlier ones of its switch that write something that it writes too.
@@ -160,4 +201,66 @@ fn leader(leaders: &mut [usize], mut index: usize) -> usize {
 fn join(leaders: &mut [usize], a: usize, b: usize) {
     let (a, b) = (leader(leaders, a), leader(leaders, b));
     leaders[a.max(b)] = a.min(b);
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    fn change(switch: u32, seq: u64, after: &[(u32, u64)]) -> Change {
+        let after = after.iter().map(|&(switch, seq)| (SwitchId(switch), Seq(seq))).collect();
+        Change { after, ..Change::new(SwitchId(switch), Seq(seq), Vec::new()) }
+    }
+
+    #[test]
+    fn a_chain_of_afters_takes_room_in_proportion_to_its_length() {
+        let pair = |seq| [change(0, seq, &[(1, seq - 1)]), change(1, seq, &[(0, seq)])];
+        let changes = Vec::from_iter((1..=5_000).flat_map(pair));
+        let relations = Relations::of(&changes, Targets::default()).unwrap();
+        assert!(relations.before.iter().map(Vec::len).sum::<usize>() < 4 * changes.len());
+        assert_eq!(relations.parts(), [Vec::from_iter(0..changes.len())]);
+    }
+
+    #[test]
+    fn a_change_waits_for_just_those_that_its_afters_name_and_their_earlier_ones() {
+        let (mut rng, mut waits) = (ChaCha8Rng::seed_from_u64(1), 0);
+        for _ in 0..2000 {
+            let mut name = || (rng.random_range(0..4), rng.random_range(0..5));
+            let changes = Vec::from_iter((0..6).map(|index| {
+                let (own, after) = (name(), [name(), name()]);
+                change(own.0, own.1, &after[..index % 3])
+            }));
+            let spelled = |own: &Change| {
+                let is_named = |it: &Change| {
+                    it.seq > Seq(0) && own.after.iter().any(|a| a.0 == it.switch && it.seq <= a.1)
+                };
+                Vec::from_iter((0..changes.len()).filter(|&it| is_named(&changes[it])))
+            };
+            let spelled = Vec::from_iter(changes.iter().map(spelled));
+            let relations = Relations::of(&changes, Targets::default());
+            assert_eq!(relations.as_ref().err(), in_order(&spelled).as_ref().err());
+            let Ok(relations) = relations else { continue };
+            let queue = Vec::from_iter(relations.queue());
+            for (place, &index) in relations.order.iter().enumerate() {
+                let mut own = Vec::from_iter(relations.before(index).flat_map(|it| match it {
+                    Awaited::Change(other) => vec![other],
+                    Awaited::Queued(places) => queue[places].to_vec(),
+                }));
+                own.sort_unstable();
+                own.dedup();
+                assert_eq!(own, spelled[index]);
+                assert!(own.iter().all(|it| relations.order[..place].contains(it)));
+                let is_held = |a: &&(SwitchId, Seq)| {
+                    a.1 > Seq(0) && changes.iter().any(|it| (it.switch, it.seq) == **a)
+                };
+                let outside = changes[index].after.iter().filter(|it| !is_held(it));
+                assert!(outside.eq(relations.outside_waits(index)));
+                waits += own.len();
+            }
+        }
+        assert!(waits > 1000, "{waits}");
+    }
 }

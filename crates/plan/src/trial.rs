@@ -1,10 +1,12 @@
 //! Moves the tables between the states that subsets of the changes make. Moves are saved up until an
 //! answer is needed.
 
-use foldhash::HashSet;
+use std::collections::BTreeSet;
+
+use foldhash::{HashMap, HashSet};
 use hopcheck_model::{Change, Judgement, Step, SwitchId};
 
-use crate::relations::Relations;
+use crate::relations::{Awaited, Relations};
 use crate::script::{Move, Results, Tables, left_applied};
 
 pub struct Trial<'a> {
@@ -12,6 +14,9 @@ pub struct Trial<'a> {
     relations: &'a Relations,
     steps: Vec<Step>,
     is_applied: Vec<bool>,
+    /// By change, its place in the relations' queue, and the places of those that aren't applied.
+    places: HashMap<usize, usize>,
+    unapplied: BTreeSet<usize>,
     /// What the tables have applied, and the moves that they have yet to make.
     applied: Vec<usize>,
     moves: Vec<Move>,
@@ -23,7 +28,9 @@ impl<'a> Trial<'a> {
         let step = |it: &Change| Step { expect: tables.waived().into(), ..Step::from(it.clone()) };
         let steps = changes.iter().map(step).collect();
         let (is_applied, applied, moves) = (vec![false; changes.len()], Vec::new(), Vec::new());
-        Trial { tables, relations, steps, is_applied, applied, moves, judged: 0 }
+        let places = HashMap::from_iter(relations.queue().zip(0..));
+        let unapplied = (0..places.len()).collect();
+        Trial { tables, relations, steps, is_applied, places, unapplied, applied, moves, judged: 0 }
     }
 
     pub fn relations(&self) -> &'a Relations {
@@ -33,17 +40,22 @@ impl<'a> Trial<'a> {
     /// Whether it isn't applied, and all that must come before it are.
     pub fn is_ready(&self, change: usize) -> bool {
         !self.is_applied[change]
-            && self.relations.before(change).iter().all(|&it| self.is_applied[it])
+            && self.relations.before(change).all(|it| match it {
+                Awaited::Change(other) => self.is_applied[other],
+                Awaited::Queued(places) => self.unapplied.range(places).next().is_none(),
+            })
     }
 
     pub fn apply(&mut self, change: usize) {
         debug_assert!(self.is_ready(change));
         self.is_applied[change] = true;
+        self.places.get(&change).inspect(|it| _ = self.unapplied.remove(it));
         self.moves.push(Move::Apply(change));
     }
 
     pub fn take_back(&mut self, change: usize) {
         if std::mem::take(&mut self.is_applied[change]) {
+            self.unapplied.extend(self.places.get(&change));
             self.moves.push(Move::TakeBack(change));
         }
     }

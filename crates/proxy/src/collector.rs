@@ -169,7 +169,7 @@ impl Collector {
     /// A switch may send its refusal in place of the first response.
     async fn open(&self, paths: &[&str]) -> Result<Messages, Status> {
         let mut responses = self.target.subscribe(paths).await?;
-        let first = responses.message().await?;
+        let first = responses.try_next().await?;
         Ok(stream::iter(first.map(Ok)).chain(responses).boxed())
     }
 

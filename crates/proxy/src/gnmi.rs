@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, stream};
 use prost::Message;
+use tonic::Status;
 use tonic::metadata::MetadataMap;
-use tonic::{Status, Streaming};
 
 use crate::config::{Config, SwitchConfig, read_text};
-use crate::grpc::{Connection, Method, encode};
+use crate::grpc::{Connection, Messages, Method, encode};
 
 const ON_CHANGE: i32 = 1;
 /// With it each update is a single leaf.
@@ -31,17 +30,13 @@ impl Target {
         Ok(Some(Self { connection: Connection::new(address, config.switch_tls.as_ref())?, login }))
     }
 
-    pub(crate) async fn subscribe(
-        &self,
-        paths: &[&str],
-    ) -> Result<Streaming<bytes::Bytes>, Status> {
+    pub(crate) async fn subscribe(&self, paths: &[&str]) -> Result<Messages, Status> {
         let on_change =
             |path: &&str| Subscription { path: Some(Path::parse(path)), mode: ON_CHANGE };
         let subscriptions = paths.iter().map(on_change).collect();
         let subscribe = Some(SubscriptionList { subscriptions, encoding: PROTO_ENCODING });
-        let requests =
-            stream::iter([encode(&SubscribeRequest { subscribe })]).chain(stream::pending());
-        self.connection.open(Method::Subscribe, self.login.clone(), requests).await
+        let request = encode(&SubscribeRequest { subscribe });
+        self.connection.listen(Method::Subscribe, self.login.clone(), Some(request)).await
     }
 
     /// A quiet subscription looks just like one whose cable has been cut.

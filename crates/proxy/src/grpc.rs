@@ -10,6 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;
+use tokio::sync::oneshot;
 use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBuf, Encoder};
 use tonic::codegen::http;
 use tonic::metadata::MetadataMap;
@@ -185,6 +186,19 @@ impl Connection {
         let request = Request::from_parts(metadata, Default::default(), requests);
         let path = http::uri::PathAndQuery::from_static(method.path());
         Ok(grpc.streaming(request, path, Undecoded).await?.into_inner())
+    }
+
+    /// A call that sends nothing after its request, and lasts until its responses are dropped.
+    pub(crate) async fn listen(
+        &self,
+        method: Method,
+        metadata: MetadataMap,
+        request: Option<Bytes>,
+    ) -> Result<Messages, Status> {
+        let (listening, dropped) = oneshot::channel::<()>();
+        let requests = stream::iter(request).chain(stream::pending().take_until(dropped));
+        let responses = self.open(method, metadata, requests).await?;
+        Ok(responses.inspect(move |_| _ = listening.is_closed()).boxed())
     }
 
     /// Several responses are joined, which joins their lists.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use hopcheck_model::{Hook, Match, Name, Network, Op, PortSet, Stage, Tables, Unmodelled};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -52,7 +53,7 @@ async fn subscribe(
     let (mut interfaces, mut is_synced) = (Interfaces::default(), false);
     loop {
         let response = tokio::select! {
-            response = responses.message() => Some(response),
+            response = responses.try_next() => Some(response),
             Ok(()) = edits.changed() => None,
         };
         if let Some(response) = response {

@@ -171,6 +171,10 @@ impl Switches {
         self.telemetry.lock().overtaken.push((number, told));
     }
 
+    pub fn open_subscriptions(&self) -> usize {
+        self.telemetry.lock().subscribers.iter().filter(|it| !it.is_closed()).count()
+    }
+
     fn subscribe(&self) -> Messages {
         let (mut telemetry, (subscriber, news)) =
             (self.telemetry.lock(), mpsc::unbounded_channel());

@@ -35,6 +35,8 @@ pub const BEAT: Duration = Duration::from_millis(40);
 const SILENCE: Duration = Duration::from_secs(2);
 const REDIAL: Duration = Duration::from_millis(25);
 const QUEUED_MESSAGES: usize = 1024;
+/// After it has decoded this much, a link lets its messages be taken, and the thread's other tasks run.
+const BURST_BYTES: usize = 256 << 10;
 
 /// What a log node sends down a link.
 #[derive(Debug, Serialize, Deserialize)]
@@ -293,8 +295,16 @@ impl<Up: Serialize + Send + 'static, Down: DeserializeOwned> Dialer<Up, Down> {
 
     async fn relay(&self, link: Link) -> Result<(), LinkError> {
         let (mut sender, mut receiver) = link.split();
+        let mut burst_bytes = 0;
         let mut next = async || -> Result<(Downward<Down>, Appendix<String>), LinkError> {
-            timeout(SILENCE, receiver.recv()).await.map_err(std::io::Error::from)?
+            if burst_bytes >= BURST_BYTES {
+                burst_bytes = 0;
+                tokio::task::yield_now().await;
+            }
+            let frame = timeout(SILENCE, receiver.recv_frame()).await;
+            let frame = frame.map_err(std::io::Error::from)??;
+            burst_bytes += frame.bytes().len();
+            frame.decode()
         };
         let (lead, ancestry) = loop {
             let (message, Appendix(ancestry)) = next().await?;

@@ -185,7 +185,10 @@ impl<'a> Rig<'a> {
                 worker.inbox.push_back((sent_us + HOP_US, message));
             }
             Output::LookUp(repeats) => {
-                self.leader.handle_looked_up(reads::repeats(&ledger, &repeats).unwrap());
+                let mut repeats = reads::Repeats::find(&ledger, repeats).unwrap();
+                while !repeats.is_empty() {
+                    self.leader.handle_looked_up(repeats.next_part(&ledger).unwrap());
+                }
             }
             Output::ReadForGate(lookup) => {
                 self.leader.handle_read_for_gate(reads::for_gate(&ledger, lookup).unwrap());

@@ -11,8 +11,9 @@ use crate::message::{Answer, Ticket, ToGateway, ToReplica, ToVerifier, bulk};
 
 /// Keeps one message of answers, and the work of encoding it, small.
 const ANSWERS_PER_MESSAGE: usize = 4096;
-/// A message also ends with the verdict that takes its witnesses past this.
-const WITNESS_BYTES: usize = 4 << 20;
+/// A message also ends with the verdict that takes its witnesses past this. A gateway is silent while it
+/// decodes one, and clients leave a silent gateway.
+const WITNESS_BYTES: usize = 256 << 10;
 
 /// The shell's number for a link. It is never used again in the same term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

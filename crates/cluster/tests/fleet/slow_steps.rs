@@ -1,6 +1,8 @@
 //! A step that the proof doesn't clear is judged off the line, once, and holds up no other.
 
-use hopcheck_cluster::message::Status;
+use hopcheck_cluster::message::{Answer, Status, bulk};
+use hopcheck_cluster::reads::Repeats;
+use hopcheck_cluster::{LinkId, Tag};
 use hopcheck_engine::Settings;
 use hopcheck_model::{Change, Expect, Kind, Match, Op, Position, Reason, Seq, SwitchId, VrfId};
 use rand::Rng;
@@ -276,7 +278,26 @@ fn nor_than_gateways_take_them() {
     storm(|world| world.leader.set_slow_gateway(true));
 }
 
-fn storm(hold_up: fn(&mut World)) {
+#[test]
+fn the_repeats_of_a_storm_are_looked_up_in_parts() {
+    let mut world = storm(|world| world.leader.set_slow_gateway(true));
+    world.run_until("all are stored", |it| it.ledger.head().stored == it.ledger.head().position);
+    let tag = |ticket| Tag { link: LinkId(0), ticket };
+    let sent = (0..).map(tag).zip(world.sent.iter().map(|it| it.0.clone()));
+    let mut repeats = Repeats::find(&world.ledger, sent.collect()).unwrap();
+    let mut tickets = Vec::new();
+    while !repeats.is_empty() {
+        let mut bytes = 0;
+        for (tag, answer) in repeats.next_part(&world.ledger).unwrap() {
+            tickets.push(tag.ticket);
+            bytes += if let Answer::Judged(it) = answer { bulk(&it.violations) } else { 0 };
+        }
+        assert!(bytes < 5 << 20, "{bytes}");
+    }
+    assert!(tickets.into_iter().eq(0..world.sent.len() as u64));
+}
+
+fn storm(hold_up: fn(&mut World)) -> World {
     const CHANGES: u64 = 40_000;
     let (mut world, _) = start(1, 2, 1, Settings::default());
     world.pause_verifiers(true);
@@ -291,6 +312,7 @@ fn storm(hold_up: fn(&mut World)) {
     assert!((1..CHANGES * 3 / 4).contains(&answered), "{answered}");
     // Storing may itself wait for the replica, as it does for a weighing.
     world.run_until("all are answered", World::is_answered);
+    world
 }
 
 #[test]

@@ -39,6 +39,8 @@ pub struct Verifier {
     applied_lately: BTreeMap<ShardId, usize>,
     /// How many steps its replicas have been fed.
     pub applied: usize,
+    /// How often one was built again for being wasteful.
+    pub renewed: usize,
     pub pool: Pool,
     pub slices_a_tick: usize,
     /// How many steps the pool has been given, those that it has judged, and what it found.
@@ -206,6 +208,7 @@ impl World {
             slices_a_tick: usize::MAX,
             started: 0,
             applied: 0,
+            renewed: 0,
             judged: Vec::new(),
             found: Vec::new(),
             busy: 0.0,
@@ -371,6 +374,10 @@ impl World {
         }
     }
 
+    pub fn skip_replicas_clocks(&self, by: std::time::Duration) {
+        CLOCK.set(CLOCK.get() + by);
+    }
+
     pub fn tick(&mut self) {
         self.deliver();
         self.leader.advance();
@@ -451,7 +458,10 @@ impl World {
                 }
             }
             Output::LookUp(repeats) => {
-                self.leader.handle_looked_up(reads::repeats(&self.ledger, &repeats).unwrap());
+                let mut repeats = reads::Repeats::find(&self.ledger, repeats).unwrap();
+                while !repeats.is_empty() {
+                    self.leader.handle_looked_up(repeats.next_part(&self.ledger).unwrap());
+                }
             }
             Output::ReadForGate(lookup) => {
                 self.leader.handle_read_for_gate(reads::for_gate(&self.ledger, lookup).unwrap());
@@ -540,6 +550,11 @@ impl Verifier {
                 Some(replica) if now_us.is_multiple_of(500_000) => {
                     let applied = self.applied_lately.remove(&shard).unwrap_or(0);
                     send(replica.usage(self.load + self.load_per_step * applied as f32, 0.5));
+                    if replica.is_wasteful() {
+                        *replica = build(ledger, *assignment, self.settings, &self.pool).unwrap();
+                        self.renewed += 1;
+                        send(replica.follow());
+                    }
                 }
                 None if rng.random_bool(0.05) => {
                     *replica = build(ledger, *assignment, self.settings, &self.pool);

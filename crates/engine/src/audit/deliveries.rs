@@ -111,6 +111,9 @@ impl Engine {
             Job::Audit.run(plane, walker, |plane, walker| {
                 each_class(plane, walker, areas(plane), visits, |walk| {
                     let lost = walk.lost();
+                    // Wider matches would hold packets that were being lost anyway, and may never come back.
+                    (!(walk.takes_many_matches(lost) && walk.lost_others_before(lost)))
+                        .then_some(())?;
                     walk.matches(lost)
                 })
             })
@@ -241,6 +244,21 @@ impl<'a> Walk<'a> {
         self.bdd().minus(spoiled, wanted)
     }
 
+    fn takes_many_matches(&mut self, set: Set) -> bool {
+        let (class, bdd) = (self.class, self.bdd());
+        let set = class.focused(bdd, set);
+        bdd.matches(set, class.dest.prefix, MOST_RANGES).is_none_or(|all| are_many(&all))
+    }
+
+    fn lost_others_before(&mut self, set: Set) -> bool {
+        let (class, view) = (self.class, self.class.plane.view(Side::Before));
+        let fates = self.fates(view, &starts(view));
+        let bdd = self.bdd();
+        let failing = bdd.union(&Vec::from_iter(fates.iter().flat_map(|it| [it.lost, it.looping])));
+        let others = bdd.minus(failing, set);
+        !class.focused(bdd, others).is_empty()
+    }
+
     fn analyse_starts(&mut self) -> (Analysis<'a>, Vec<VertexId>) {
         let view = self.class.plane.view(Side::After);
         let roots = Vec::from_iter(starts(view).iter().map(|it| it.vertex(view)));
@@ -311,9 +329,13 @@ impl<'a> Walk<'a> {
     }
 }
 
+fn are_many(all: &Parts) -> bool {
+    foldhash::HashSet::from_iter(all.iter().map(|it| it.1)).len() > MOST_MATCHES
+}
+
 /// Has one match for all that have the same destinations and the same `key`.
 fn joined_if_many(all: Parts, key: fn(Match) -> Match) -> Parts {
-    if foldhash::HashSet::from_iter(all.iter().map(|it| it.1)).len() <= MOST_MATCHES {
+    if !are_many(&all) {
         return all;
     }
     let mut joined = BTreeMap::<_, Match>::new();

@@ -40,7 +40,7 @@ pub(crate) use set::Intents;
 pub(crate) use standing::audit;
 
 use crate::store::{Plane, Side};
-use crate::walk::EcmpSets;
+use crate::walk::{EcmpSets, Walker};
 use crate::{Audit, Engine};
 
 impl Engine {
@@ -72,14 +72,14 @@ pub(crate) fn open(plane: &mut Plane, ecmp_sets: &mut EcmpSets) {
 }
 
 /// Call it once a step is closed: its own intents take effect after it has been judged.
-pub(crate) fn close(plane: &mut Plane, ecmp_sets: &mut EcmpSets, step: &Step) {
+pub(crate) fn close(plane: &mut Plane, walker: &mut Walker, step: &Step) {
     if step.intents.is_some() || plane.intents.vrfs_differ {
         let declared = step.intents.as_ref().unwrap_or(&plane.intents.declared);
         plane.intents = Intents::new(plane, declared.clone());
     }
     if !plane.intents.is_empty() {
         let mut ranges = std::mem::take(&mut plane.intents.ranges);
-        ranges.renew(plane, ecmp_sets);
+        walker.hits.intent_range_hops += ranges.renew(plane, &mut walker.ecmp_sets);
         plane.intents.ranges = ranges;
     }
 }

@@ -38,15 +38,33 @@ pub(super) struct Range {
 }
 
 impl Range {
-    pub fn new(plane: &Plane, ecmp_sets: &mut EcmpSets, watched: &Watched) -> Self {
+    /// `like` is a range in the same tables, of an intent that differs only in where its packets start. No
+    /// path leaves that, so all of it is taken over once a path has come into it. Also returns how many next
+    /// hops were looked at.
+    pub fn new(
+        plane: &Plane,
+        ecmp_sets: &mut EcmpSets,
+        watched: &Watched,
+        like: Option<&Range>,
+    ) -> (Self, u64) {
         let mut range = Self::default();
-        let mut growth = Growth::new(plane, ecmp_sets, watched, &mut range);
+        let mut growth = Growth { like, ..Growth::new(plane, ecmp_sets, watched, &mut range) };
         if watched.from.switches().len() > MOST_GUARDED {
             growth.entered = watched.from.switches().len();
         }
         watched.from.switches().for_each(|switch| growth.enter_from(switch));
-        growth.finish();
-        range
+        let next_hops = growth.finish();
+        (range, next_hops)
+    }
+
+    pub fn switch_count(&self) -> usize {
+        self.switches.iter().map(|it| it.count_ones() as usize).sum()
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.switches.iter_mut().zip(&other.switches).for_each(|(own, more)| *own |= more);
+        self.may_hit |= other.may_hit;
+        self.may_miss |= other.may_miss;
     }
 
     #[inline]
@@ -159,6 +177,8 @@ struct Growth<'a> {
     entered: usize,
     /// The routes of all the VRFs that few switches have, sorted.
     sparse: Vec<Rule>,
+    like: Option<&'a Range>,
+    next_hops: u64,
 }
 
 impl<'a> Growth<'a> {
@@ -178,12 +198,14 @@ impl<'a> Growth<'a> {
             taken: Default::default(),
             entered: 0,
             sparse: Vec::new(),
+            like: None,
+            next_hops: 0,
         }
     }
 
-    fn finish(mut self) {
+    fn finish(mut self) -> u64 {
         if self.open.is_empty() {
-            return;
+            return self.next_hops;
         }
         let plane = self.view.plane;
         let areas = Area::of(plane, &self.watched.intent.matching);
@@ -199,6 +221,7 @@ impl<'a> Growth<'a> {
             }
             self.expand(switch, &routes);
         }
+        self.next_hops
     }
 
     fn enter_from(&mut self, switch: SwitchId) {
@@ -229,6 +252,9 @@ impl<'a> Growth<'a> {
         if self.entered > MOST_GUARDED
             || !self.stops_at(self.view.ingress_acl(ingress).acl.as_ref())
         {
+            if let Some(like) = self.like.take_if(|it| it.has(switch)) {
+                return self.range.add(like);
+            }
             self.entered += 1;
             self.range.switches[switch.index() / 64] |= 1 << (switch.index() % 64);
             self.open.push(switch);
@@ -258,6 +284,7 @@ impl<'a> Growth<'a> {
             return;
         }
         for next_hop in self.ecmp_sets.next_hops(ecmp_set) {
+            self.next_hops += 1;
             if matches!(next_hop.to, Target::Ingress(ingress) if self.range.has(ingress.switch)) {
                 continue;
             }

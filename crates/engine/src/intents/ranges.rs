@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use hopcheck_model::{Action, Must, Prefix, SwitchId};
+use foldhash::HashMap;
+use hopcheck_model::{Action, Intent, Must, Name, Prefix, SwitchId};
 use hopcheck_tables::{Does, Shared, SharedVec};
 
 use super::range::{Opening, Range};
@@ -54,25 +55,42 @@ impl Ranges {
         }
     }
 
-    /// Call it between steps.
-    pub fn renew(&mut self, plane: &Plane, ecmp_sets: &mut EcmpSets) {
-        let watched = &plane.intents.watched;
-        let mut make = |watched: &Watched| match watched.intent.must {
+    /// Call it between steps. Returns how many next hops it has looked at.
+    pub fn renew(&mut self, plane: &Plane, ecmp_sets: &mut EcmpSets) -> u64 {
+        let (watched, mut next_hops) = (&plane.intents.watched, 0);
+        let mut make = |watched: &Watched, like: Option<&Range>| match watched.intent.must {
             Must::Spread => Shared::default(),
-            _ => Range::new(plane, ecmp_sets, watched).into(),
+            _ => {
+                let (range, more) = Range::new(plane, ecmp_sets, watched, like);
+                next_hops += more;
+                Shared::from(range)
+            }
         };
         if self.ranges.len() != watched.len()
             && plane.rewrites.is_empty()
             && plane.settings.shortcuts
         {
-            *self = Self { ranges: watched.iter().map(&mut make).collect(), ..Self::default() };
+            // An intent for each rack would otherwise have the whole network gone through for each rack.
+            let mut large = HashMap::<Intent, Shared<Range>>::default();
+            let ranges = watched.iter().map(|it| {
+                let sort = Intent { id: Name::default(), from: None, ..it.intent.clone() };
+                let range = make(it, large.get(&sort).map(|it| &**it));
+                if range.switch_count() > plane.settings.fewest_together.pow(2)
+                    && proves_enough(&range, it)
+                {
+                    large.entry(sort).or_insert_with(|| range.clone());
+                }
+                range
+            });
+            *self = Self { ranges: ranges.collect(), ..Self::default() };
         }
         self.steps += 1;
         if self.steps.is_multiple_of(plane.settings.fewest_together.pow(3))
             && let Some(number) = self.doubted.pop_front()
         {
-            self.ranges[number] = make(&watched[number]);
+            self.ranges[number] = make(&watched[number], None);
         }
+        next_hops
     }
 }
 

@@ -1,7 +1,10 @@
 //! A shard follows its own packets wherever they are rewritten to, so it *mirrors* the tables for
 //! those targets. It judges no header that starts there, and so never has to ask another shard.
 
+use std::cell::LazyCell;
+
 use hopcheck_model::{Step, Target, Targets};
+use hopcheck_tables::Dest;
 
 use crate::Engine;
 
@@ -56,6 +59,17 @@ impl Engine {
 
     pub fn mirrored(&self) -> &Targets {
         &self.plane.tables.mirrored
+    }
+
+    /// Whether it mirrors a target with so many classes, to all of which no rewrite leads any longer.
+    pub fn has_idle_mirror(&self, classes: usize) -> bool {
+        let (layers, targets) = (&self.plane.tables.layers, LazyCell::new(|| self.targets()));
+        let is_large = |target: &Target| {
+            let dests = target.vrfs(layers.vrf_slots()).map(|vrf| Dest { vrf, prefix: target.dst });
+            let mut dests = dests.take_while(|it| !it.is_host());
+            dests.any(|it| !layers.has_fewer_inside(it, classes))
+        };
+        self.mirrored().iter().filter(is_large).any(|it| !targets.covers(it))
     }
 
     /// Where the rewrites that the engine holds send packets.

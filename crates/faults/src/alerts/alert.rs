@@ -151,8 +151,11 @@ impl Alert {
     /// Whether it sends its reader to another cause or rule, or to other destinations.
     pub fn says_more_than(&self, older: &Self) -> bool {
         let differs = |key: &str| self.annotations.get(key) != older.annotations.get(key);
-        let [own, others] = [self, older].map(|it| BTreeSet::from_iter(it.named()));
-        differs("blame") || differs("suspected") || differs("summary") || own != others
+        differs("blame") || differs("suspected") || differs("summary") || !self.names_as(older)
+    }
+
+    pub fn names_as(&self, other: &Self) -> bool {
+        BTreeSet::from_iter(self.named()) == BTreeSet::from_iter(other.named())
     }
 
     pub fn summary(&self) -> &str {
@@ -188,7 +191,7 @@ impl Alert {
     }
 
     pub fn is_labelled_as(&self, other: &Self) -> bool {
-        (&self.labels, &self.cluster) == (&other.labels, &other.cluster)
+        self.all_labels() == other.all_labels()
     }
 
     /// Follows from the labels. For the first alert of a root cause, it is that cause's id.

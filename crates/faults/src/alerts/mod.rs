@@ -142,6 +142,8 @@ impl Outbox {
             if self.webhooks.get(url).is_none_or(|it| it.left_ms.is_some()) {
                 let webhook = self.webhooks.entry(url.clone()).or_default();
                 webhook.left_ms = None;
+                // It may have been set in a part of the log that is lost.
+                webhook.must_be_listed |= self.generation > 0 && is_alertmanager(url);
                 webhook.owe_all(&self.alerts);
             }
         }
@@ -168,6 +170,7 @@ impl Outbox {
         due.extend(self.blind.update(situation, self.alerts.values().map(|it| &it.alert), led_ms));
         due.extend(situation.of_unmodelled(self.firing()));
         due.extend(self.of_unchecked(situation));
+        self.hold_namesakes(&mut due, situation, led_ms);
         let firing = BTreeSet::from_iter(due.into_iter().map(|alert| self.fire(alert)));
         let ended = self.alerts.extract_if(.., |key, entry| {
             if firing.contains(key) || entry.is_lost {

@@ -6,7 +6,7 @@
 //! Those of the backup may be over, so each is held back until the switches that it rests on have
 //! done so. That hides no trouble, since a switch that doesn't resync pages as a blind spot.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_cluster::message::{BlindCause, BlindSpot};
 use hopcheck_ledger::{Error, Ledger};
@@ -35,6 +35,9 @@ pub(super) struct Resync {
     /// A fault that was opened by here is the backup's. Earlier releases didn't store it.
     #[serde(default)]
     pub kept_through: Option<Position>,
+    /// By fingerprint, what waits to take a lost alert's place.
+    #[serde(skip)]
+    namesakes: BTreeMap<String, Hold>,
 }
 
 /// An alert that only the backup speaks for isn't posted.
@@ -55,6 +58,40 @@ pub fn awaits_a_resync(spots: &[BlindSpot]) -> bool {
     spots.iter().any(|it| it.cause == BlindCause::Restored)
 }
 
+/// Those that still have the backup's tables.
+fn stale_switches<'a>(situation: &Situation<'a>) -> BTreeSet<&'a str> {
+    let stale = situation.blind_spots.iter().filter(|it| it.cause == BlindCause::Restored);
+    stale.map(|it| it.switch.as_str()).collect()
+}
+
+impl Hold {
+    /// Call it in each round.
+    fn is_released(
+        &mut self,
+        alert: &Alert,
+        stale: &BTreeSet<&str>,
+        situation: &Situation,
+        led_ms: u64,
+    ) -> bool {
+        let Situation { paging, placed, .. } = *situation;
+        let by_id = if self.is_new { &paging.culprits } else { &paging.switches };
+        let on_paths = alert.fault().and_then(|id| by_id.get(id)).into_iter().flatten();
+        let mut switches = on_paths.map(|it| it.as_str()).chain(alert.unmodelled_switch());
+        let is_stale = switches.any(|it| stale.contains(it));
+        if self.is_new && !is_stale && !self.has_waited {
+            return true;
+        }
+        self.has_waited = true;
+        let waits = paging.swept.is_none() || is_stale;
+        self.resynced = (!waits).then(|| self.resynced.unwrap_or(placed));
+        match alert.blind_switch() {
+            // The restore has made every switch blind anew.
+            Some(_) => situation.is_lasting(led_ms),
+            None => paging.swept.zip(self.resynced).is_some_and(|((_, at), seen)| at >= seen),
+        }
+    }
+}
+
 impl Entry {
     /// Whether it is known only from an Alertmanager, which had no room for all its destinations.
     pub(super) fn is_cut_short(&self) -> bool {
@@ -71,7 +108,7 @@ impl Outbox {
             return;
         }
         self.kept_ms.insert(left, self.updated_ms);
-        self.resync = Some(Resync { done: None, kept_through: Some(kept_through) });
+        self.resync = Some(Resync { kept_through: Some(kept_through), ..Resync::default() });
         self.alerts.values_mut().for_each(|it| it.held = Some(Hold::default()));
         for (url, webhook) in self.webhooks.iter_mut().filter(|(_, it)| it.left_ms.is_none()) {
             webhook.must_be_listed = is_alertmanager(url);
@@ -137,29 +174,34 @@ impl Outbox {
         Some(Hold { is_new, ..Hold::default() })
     }
 
+    /// Keeps back those that have a lost alert's fingerprint and other destinations, for as long as they
+    /// would be held by themselves.
+    pub(super) fn hold_namesakes(
+        &mut self,
+        due: &mut Vec<Alert>,
+        situation: &Situation,
+        led_ms: u64,
+    ) {
+        let Some(resync) = &mut self.resync else { return };
+        let (mut earlier, mut waiting) = (std::mem::take(&mut resync.namesakes), BTreeMap::new());
+        let stale = stale_switches(situation);
+        due.retain(|alert| {
+            let key = alert.fingerprint();
+            let lost = self.alerts.get(&key).filter(|it| it.is_lost && !it.alert.names_as(alert));
+            let Some(hold) = lost.and_then(|_| self.hold_for(alert)) else { return true };
+            // It may have waited under the last leader.
+            let mut hold = earlier.remove(&key).unwrap_or(Hold { has_waited: true, ..hold });
+            let is_released = hold.is_released(alert, &stale, situation, led_ms);
+            waiting.extend((!is_released).then_some((key, hold)));
+            is_released
+        });
+        self.resync.iter_mut().for_each(|it| it.namesakes.append(&mut waiting));
+    }
+
     fn release_held(&mut self, situation: &Situation, led_ms: u64) {
-        let Situation { paging, blind_spots, placed, .. } = *situation;
-        let stale = blind_spots.iter().filter(|it| it.cause == BlindCause::Restored);
-        let stale = BTreeSet::from_iter(stale.map(|it| it.switch.as_str()));
+        let stale = stale_switches(situation);
         for Entry { alert, over, held, .. } in self.alerts.values_mut() {
-            let Some(Hold { is_new, has_waited, resynced }) = held else { continue };
-            let by_id = if *is_new { &paging.culprits } else { &paging.switches };
-            let on_paths = alert.fault().and_then(|id| by_id.get(id)).into_iter().flatten();
-            let mut switches = on_paths.map(|it| it.as_str()).chain(alert.unmodelled_switch());
-            let is_stale = switches.any(|it| stale.contains(it));
-            if *is_new && !is_stale && !*has_waited {
-                *held = None;
-                continue;
-            }
-            *has_waited = true;
-            let waits = paging.swept.is_none() || is_stale;
-            *resynced = (!waits).then(|| resynced.unwrap_or(placed));
-            let is_confirmed = match alert.blind_switch() {
-                // The restore has made every switch blind anew.
-                Some(_) => situation.is_lasting(led_ms),
-                None => paging.swept.zip(*resynced).is_some_and(|((_, at), seen)| at >= seen),
-            };
-            held.take_if(|_| is_confirmed && over.is_none());
+            held.take_if(|it| it.is_released(alert, &stale, situation, led_ms) && over.is_none());
         }
     }
 
@@ -181,6 +223,9 @@ impl Outbox {
         if !is_swept || now_ms < since_ms.saturating_add(after_ms).saturating_add(LOOK_MS) {
             return;
         }
+        // These go on as their namesakes.
+        let kept = self.alerts.iter_mut().filter(|it| resync.namesakes.contains_key(it.0));
+        kept.for_each(|(_, it)| it.is_lost = it.is_cut_short());
         self.resync = None;
         let lost = self.alerts.extract_if(.., |_, it| it.is_lost && !it.is_cut_short());
         let lost = Vec::from_iter(lost.map(|(_, it)| it.alert));
@@ -216,21 +261,44 @@ impl Outbox {
     fn take_lost(&mut self, url: &str, alerts: Vec<Alert>, now_ms: u64) {
         self.lost.extend(alerts.iter().cloned());
         if self.resync.is_some() && self.webhooks.get(url).is_some_and(|it| it.left_ms.is_none()) {
-            alerts.into_iter().for_each(|it| self.go_on_with(it, now_ms));
+            for alert in alerts {
+                let alert = self.in_this_format(url, alert, now_ms);
+                self.go_on_with(alert, now_ms);
+            }
         } else {
             self.end_lost(url, alerts.into_iter(), now_ms);
         }
     }
 
-    /// Of two alerts with one fingerprint and other labels, the later goes on and the other ends.
+    /// While a leader of 0.7.0 may follow, which would drop [`Alert::cluster`], that goes among the other
+    /// labels. If this would alter its fingerprint, the alert ends and goes on without that label.
+    fn in_this_format(&mut self, url: &str, alert: Alert, now_ms: u64) -> Alert {
+        if self.cluster.is_some() {
+            return alert;
+        }
+        let key = alert.fingerprint();
+        let whole = Alert { labels: alert.all_labels(), cluster: None, ..alert.clone() };
+        if whole.fingerprint() == key {
+            return whole;
+        }
+        let bare = Alert { cluster: None, ..alert.clone() };
+        let webhook = self.webhooks.get_mut(url).expect("it is a current one");
+        webhook.owe_end(alert.closed(LOST), now_ms);
+        webhook.owe_firing(&key, &bare);
+        bare
+    }
+
+    /// It takes the place of a held one with its fingerprint, unless that is the same outage. If their labels
+    /// differ, the one that gives way ends.
     fn go_on_with(&mut self, alert: Alert, now_ms: u64) {
         let key = alert.fingerprint();
         let lost = Entry { alert, over: None, is_lost: true, held: None };
         let own = self.alerts.entry(key.clone()).or_insert_with(|| lost.clone());
-        // It had outlasted the backup.
-        let was_held = own.held.take().is_some();
-        if !own.alert.is_labelled_as(&lost.alert) {
-            let other = if was_held { std::mem::replace(own, lost) } else { lost };
+        let is_labelled_alike = own.alert.is_labelled_as(&lost.alert);
+        let has_lasted = is_labelled_alike && own.alert.names_as(&lost.alert) && own.over.is_none();
+        let gives_way = own.held.take().is_some() && !has_lasted;
+        let other = if gives_way { std::mem::replace(own, lost) } else { lost };
+        if !is_labelled_alike {
             for webhook in current(&mut self.webhooks) {
                 webhook.owe_end(other.alert.clone().closed(LOST), now_ms);
                 webhook.owe_firing(&key, &own.alert);

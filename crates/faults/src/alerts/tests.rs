@@ -472,3 +472,64 @@ fn a_lost_alert_gets_its_end_although_the_backup_has_its_root_cause_with_other_l
     page(backup, &[]);
     assert_eq!(manager.hear(backup), 0);
 }
+
+/// A sweep has these alerts, whose root cause lies on s0. Returns the destinations that fire.
+fn follow(outbox: &mut Outbox, alerts: &[Alert], spots: &[BlindSpot], now_ms: u64) -> Vec<String> {
+    let mut paging = Paging::default();
+    paging.alerts = alerts.into();
+    paging.switches.insert("f".into(), ["s0".into()].into());
+    paging.culprits = paging.switches.clone();
+    (paging.swept, paging.has_inherited) = (Some((Base::default(), Position(0))), true);
+    update(outbox, &paging, None, spots, now_ms);
+    let posted = outbox.alerts.values().filter(|it| it.held.is_none());
+    posted.flat_map(|it| it.alert.named()).map(String::from).collect()
+}
+
+#[test]
+fn a_lost_alert_gives_way_to_a_namesake_only_once_that_rests_on_present_tables() {
+    let [old, real] = ["old", "real"].map(|it| [outage("critical", it)]);
+    let spots = ["s0", "s1"].map(unsynced);
+    // The namesake is the backup's or a phantom, and comes before the lost alert or after it.
+    for (kept_through, comes_first) in [(8, true), (8, false), (0, true), (0, false)] {
+        let (mut lost, outbox) = (Manager::outbox(), &mut Manager::outbox());
+        follow(&mut lost, &real, &[], 0);
+        outbox.handle_generation(1, Position(kept_through));
+        assert_eq!(follow(outbox, &old[..comes_first.into()], &spots, 0), [""; 0]);
+        outbox.handle_lost(lost, 0);
+        for (index, alerts) in [&old[..], &[], &[], &old].into_iter().enumerate() {
+            assert_eq!(follow(outbox, alerts, &spots, index as u64 * NAMING_MS), ["real"]);
+            fail_over(outbox);
+        }
+        assert_eq!(follow(outbox, &old, &spots[1..], 20_000), ["old"]);
+    }
+}
+
+#[test]
+fn an_alertmanager_that_is_set_after_a_restore_is_asked_what_it_has() {
+    for generation in [0, 1] {
+        let mut outbox = Outbox::default();
+        outbox.handle_generation(generation, Position(0));
+        outbox.handle_settings(&[MANAGER.into(), "w".into()], 0);
+        let asked = Vec::from_iter(outbox.addressees().map(|it| it.must_be_listed));
+        assert_eq!(asked, [generation > 0, false]);
+    }
+}
+
+#[test]
+fn a_log_of_the_first_format_keeps_no_label_that_release_0_7_0_would_drop() {
+    for alert in [outage("critical", "a"), outage("critical", "a").apart(Position(8))] {
+        let (mut manager, mut lost, alerts) = (Manager::default(), Manager::outbox(), [alert]);
+        lost.name_cluster("east");
+        follow(&mut lost, &alerts, &[], 0);
+        assert_eq!(manager.hear(&mut lost), 1);
+        let outbox = &mut Manager::outbox();
+        outbox.handle_generation(1, Position(0));
+        outbox.handle_lost(lost, 0);
+        assert_eq!(manager.hear(outbox), 1);
+        follow(outbox, &alerts, &[], 1);
+        assert_eq!(manager.hear(outbox), 1);
+        outbox.alerts.values_mut().for_each(|it| it.alert.cluster = None);
+        [2, 2 + NAMING_MS].into_iter().for_each(|it| _ = follow(outbox, &[], &[], it));
+        assert_eq!(manager.hear(outbox), 0);
+    }
+}

@@ -238,9 +238,9 @@ impl Outage {
 
     /// Whether it is critical, and the other is of addresses that never worked. That gets its own warning.
     fn outranks(&self, listed: &Sample) -> bool {
-        listed.is_mild
-            && !(self.sample.is_mild || self.sample.is_lost_everywhere())
-            && !listed.is_of_an_unlinked_port()
+        let own = &self.sample;
+        let is_exempt = own.has_worked || own.is_mild || own.is_lost_everywhere();
+        listed.is_mild && !is_exempt && !listed.is_of_an_unlinked_port()
     }
 
     /// A prefix that is lost everywhere after an alert has fired is news, and gets its own.
@@ -321,7 +321,8 @@ impl Pages {
         let lookbacks =
             self.share_out_the_unnamed(&mut shares, listing, (broken, earlier), network);
         for (outage, own) in self.outages.iter().zip(&mut shares) {
-            if own.iter().all(|it| outage.outranks(it.listed)) {
+            // A sweep of 0.7.0 knows too little of what has worked.
+            if self.debts.is_exact && own.iter().all(|it| outage.outranks(it.listed)) {
                 own.clear();
             }
         }

@@ -46,6 +46,14 @@ impl Lineage {
         is_new
     }
 
+    /// When the latest record that it has had of the backup's log was swept.
+    pub fn backup_ms(&self) -> Option<u64> {
+        let mut backup = self.log.clone()?;
+        backup.restores.pop()?;
+        let is_its = |it: &&Reach| it.log.as_ref().is_none_or(|log| log.fork(&backup).is_none());
+        self.known.iter().filter(is_its).map(|it| it.swept_ms).max()
+    }
+
     /// Where its log parted from this one, if it lacks steps that the last restore has kept.
     pub fn early_fork(&self, copy: &Reach) -> Option<Position> {
         let own = self.log.as_ref()?;

@@ -39,10 +39,13 @@ pub(super) struct Inherited {
     pub is_adopted: bool,
     #[serde(default)]
     reach: Option<Reach>,
-    /// Its log lacks the kept steps after this one. So it can't say what became of their debts, or
-    /// which faults are expected now.
+    /// Its log lacks the kept steps after this one, so it can't say what became of their debts.
     #[serde(default)]
     fork: Option<Position>,
+    /// Such a log can say what is expected only if it had taken over a record as new as the backup's. Then
+    /// these root causes stood unexpectedly in it. It may lack the switches or the VRFs of others.
+    #[serde(default)]
+    unexpected: Option<BTreeSet<String>>,
 }
 
 /// What the lost log had accepted. A sweep keeps only what its tables show, and the restored tables
@@ -139,13 +142,25 @@ impl Pages {
         accepted.iter().for_each(|it| debts.take_acceptances(it, is_shown));
         let mut sources = Vec::from_iter(&self.inherited);
         sources.sort_by_key(|it| matches!(it.source, Source::Alert { .. }));
-        for Inherited { source, is_adopted, fork, .. } in sources {
+        for Inherited { source, is_adopted, fork, unexpected: its_own, .. } in sources {
+            let knows_acceptances = fork.is_none() || its_own.is_some();
             match source {
-                Source::Record(lost) if fork.is_some() || *is_adopted && !is_resynced => {
+                Source::Record(lost) if !knows_acceptances || *is_adopted && !is_resynced => {
                     debts.adopt_owed(lost, *fork, network)
                 }
                 Source::Record(lost) => {
-                    debts.adopt(lost.less_acceptances(&unexpected), network, is_resynced);
+                    let record = lost.less_acceptances(&unexpected);
+                    if let Some(causes) = its_own {
+                        debts.adopt_owed(lost, *fork, network);
+                        debts.adopt_accepted(
+                            record,
+                            |it| causes.contains(it),
+                            network,
+                            is_resynced,
+                        );
+                    } else {
+                        debts.adopt(record, network, is_resynced);
+                    }
                     accepted = debts.adopted_acceptances(lost).map(Box::new).or(accepted);
                 }
                 Source::Alert { loss, starts_ms } => {
@@ -181,12 +196,30 @@ impl Pages {
                 return !step_at(ledger, opened)
                     .is_ok_and(|it| it.step.changes.iter().any(|it| it.may_skip()));
             }
-            let is_shown = self.debts.is_a_first_resync(opened);
+            // A finding of the backup may have come to this root cause by a resync.
+            let is_shown = self.debts.is_a_first_resync(opened)
+                || it.steps.is_empty() && self.debts.is_of_the_backup(opened);
             shown.extend(is_shown.then(|| cause.clone()));
             !is_shown
         });
         self.lost_expects.shown.extend(shown);
         samples
+    }
+
+    /// Tells the root causes that a resync since `earlier` may have brought, and that the lost log had
+    /// accepted. No alert goes on as one of those, so it is sampled, and judged like any that is new.
+    pub(super) fn may_be_a_lost_expect(
+        &self,
+        earlier: Position,
+        network: &Network,
+    ) -> impl Fn(&Name, &mut Sample) -> bool {
+        let lost = self.lost_expects.accepted.as_ref();
+        let lost = lost.filter(|_| self.debts.has_a_first_resync_after(earlier));
+        move |id, listed| {
+            let both = lost.and_then(|it| Some((it, listed.header().resolve(network)?)));
+            both.is_some_and(|(lost, header)| lost.accepts(&listed.fault, &header))
+                && self.outages.iter().all(|it| !it.causes.contains(id))
+        }
     }
 
     /// The root causes that this log has seen a change open unexpectedly. It knows better than a copy.
@@ -249,22 +282,43 @@ impl Pages {
     /// Takes over the debts of a log node's copy from before a restore.
     pub fn handle_lost(&mut self, mut lost: Pages) {
         let reach = lost.reach();
+        let is_settled = lost.inherited.iter().all(|it| matches!(it.source, Source::Alert { .. }));
+        // Before the resyncs its tables may not show all that it knew to be expected.
+        if let Some(unshown) = lost.lost_expects.accepted.take().filter(|_| !is_settled) {
+            let mut debts = lost.debts.clone();
+            let unexpected = lost.unexpected_since_the_restore();
+            debts.take_acceptances(&unshown, |it| !unexpected.contains(it));
+            lost.debts = debts;
+        }
+        let knows_the_backup = is_settled
+            && self
+                .lineage
+                .backup_ms()
+                .is_some_and(|it| (1..=lost.debts.adopted_ms()).contains(&it));
+        let all = lost.samples.iter().chain(lost.outages.iter().map(|it| &it.sample));
+        let unexpected = knows_the_backup.then(|| all.map(|it| it.fault.cause.clone()).collect());
         lost.debts.append(lost.ahead);
-        lost.inherited.into_iter().for_each(|it| self.inherit(it.source, it.reach));
-        self.inherit(Source::Record(lost.debts.into()), Some(reach));
+        lost.inherited.into_iter().for_each(|it| self.inherit(it.source, it.reach, None));
+        self.inherit(Source::Record(lost.debts.into()), Some(reach), unexpected);
     }
 
     /// Likewise, for an alert that fired then.
     pub fn handle_lost_alert(&mut self, loss: Loss, starts_ms: u64) {
-        self.inherit(Source::Alert { loss, starts_ms }, None);
+        self.inherit(Source::Alert { loss, starts_ms }, None, None);
     }
 
     /// Each log node hands over its own copy.
-    fn inherit(&mut self, source: Source, reach: Option<Reach>) {
+    fn inherit(
+        &mut self,
+        source: Source,
+        reach: Option<Reach>,
+        unexpected: Option<BTreeSet<String>>,
+    ) {
         let is_new = reach.as_ref().is_none_or(|it| self.lineage.admit(it));
         if is_new && self.inherited.iter().all(|it| it.source != source) {
             let fork = reach.as_ref().and_then(|it| self.lineage.early_fork(it));
-            self.inherited.push(Inherited { source, is_adopted: false, reach, fork });
+            let unexpected = fork.and(unexpected);
+            self.inherited.push(Inherited { source, is_adopted: false, reach, fork, unexpected });
         }
     }
 }

@@ -310,6 +310,9 @@ impl Pages {
         let restore = conditions.restore.filter(|it| is_recent(it) || !self.inherited.is_empty());
         debts.follow_restore(restore);
         if let Some(setup) = &head.setup {
+            if !debts.is_exact {
+                self.outages.iter().for_each(|it| it.add_to(&mut debts, &setup.network));
+            }
             self.add_inherited(&mut debts, &setup.network, is_resynced);
         }
         debts.trim();

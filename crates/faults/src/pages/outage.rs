@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Name, Position, Row, TrackedFault};
+use hopcheck_model::{Fault, Kind, Name, Network, Position, Row, TrackedFault};
 use serde::{Deserialize, Serialize};
 
 use super::following::Destination;
@@ -11,7 +11,7 @@ use super::{MOST_KEPT, Pages};
 use crate::alerts::{Alert, SHOWN_ADDRESSES};
 use crate::register::{id_of, tracked};
 use crate::replay::Probe;
-use crate::sweep::{Lookback, union};
+use crate::sweep::{Debts, Lookback, union};
 
 /// A root cause has this many alerts for one destination, as it cuts off more and more. Others share them.
 const MOST_APART: usize = 16;
@@ -88,6 +88,19 @@ impl Outage {
 
     pub fn into_sample(self) -> Sample {
         self.sample
+    }
+
+    /// Makes debts of the destinations that it shows to have been delivered, before the sweeps of `debts`.
+    pub fn add_to(&self, debts: &mut Debts, network: &Network) {
+        let Sample { fault: Fault { witness, .. }, opened, is_mild, .. } = &self.sample;
+        let has_worked =
+            [witness.finding, self.finding.row].iter().flatten().any(|it| *it != Row::DeadEnd);
+        let is_lost = witness.kind == Kind::BlackHole && !is_mild && has_worked;
+        let Some(vrf) = network.past_vrf_id(&witness.header.vrf) else { return };
+        if is_lost && opened.position <= debts.swept() {
+            let whole = witness.addresses.iter().filter_map(|it| it.parse().ok());
+            whole.for_each(|dst| debts.owe_if_unknown((vrf, dst), opened));
+        }
     }
 
     /// A warning doesn't speak for anything graver.

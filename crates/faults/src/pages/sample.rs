@@ -17,7 +17,7 @@ use crate::probes::{listed_headers, listed_prefixes};
 use crate::replay::{Life, Probe, lives};
 use crate::sieve::engine_for;
 use crate::sweep::{Debts, LOST, prefix_in_doubt};
-use crate::waivers::covers;
+use crate::waivers::{Given, covers};
 use crate::{network_of, step_at};
 
 /// An outage's part is its step's routes, if they are no more than this.
@@ -54,6 +54,9 @@ pub(super) struct Sample {
     /// It rests on a route that isn't modelled, so it waits for the next sweep.
     #[serde(default)]
     pub is_unmodelled: bool,
+    /// A sweep took it for mild, but its step's verdict shows that it was delivered.
+    #[serde(default)]
+    pub has_worked: bool,
 }
 
 /// A step that has lost claims. Its switch tells it from one that a lost log had at the same position.
@@ -98,6 +101,7 @@ impl Sample {
             blast: None,
             awaited: BTreeSet::new(),
             is_unmodelled: false,
+            has_worked: false,
             fault,
         }
     }
@@ -183,6 +187,28 @@ impl Sample {
             all.extend(named.filter(|it| !is_anothers(it)).map(|dst| (header.vrf, dst)));
         }
         all
+    }
+
+    /// Whether the verdict of its step shows that it was delivered until then, and that step didn't expect
+    /// its loss. A sweep of 0.7.0 may have read the step, and made no debt.
+    fn is_shown_to_have_worked(&self, ledger: &Ledger, network: &Network) -> Result<bool, Error> {
+        let (position, own) = (self.opened.position, self.header());
+        if self.probe.kind != Kind::BlackHole
+            || self.opened.or_before
+            || position <= ledger.oldest()
+        {
+            return Ok(false);
+        }
+        let (family, dst) = Family::split(own.dst);
+        let shows_it = |it: &Violation| {
+            (it.kind, &it.header.vrf) == (Kind::BlackHole, &own.vrf)
+                && it.finding != Some(Row::DeadEnd)
+                && listed_prefixes(it).any(|it| it.holds(family, dst))
+        };
+        Ok(ledger.verdict(position)?.unwrap_or_default().violations.iter().any(shows_it) && {
+            let given = Given::to(ledger, &step_at(ledger, position)?)?;
+            !covers(given.own.iter(), &self.fault.witness, own.resolve(network))
+        })
     }
 
     /// Whether it has yet to be given its verdict's step.
@@ -306,6 +332,12 @@ impl Pages {
                     sample.opened = moment_of(&placed, &network, sample.opened.unix_ms);
                 }
                 _ => {}
+            }
+            if sample.is_listed
+                && sample.is_mild
+                && sample.is_shown_to_have_worked(ledger, &network)?
+            {
+                (sample.is_mild, sample.has_worked) = (false, true);
             }
             (sample.seen, sample.has_stood) = (now, true);
             standing.extend(is_plain.then_some((sample, header)));

@@ -61,8 +61,8 @@ pub(super) struct Expectation {
     pub owed: Scope,
     /// The step may act beyond the prefixes of its routes.
     pub is_broad: bool,
-    /// The links that it shuts.
-    pub shut: Shut,
+    /// The links that it shuts, by the switches at their ends.
+    pub shut: BTreeMap<Name, Shut>,
 }
 
 /// The acceptances of one shard, as a sweep brings them up to date.

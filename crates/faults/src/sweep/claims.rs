@@ -146,6 +146,8 @@ pub(super) struct Claims {
     pub rewritten: Scope,
     /// The same for each rule by itself.
     pub rewriting: BTreeSet<KeyRange>,
+    /// What routes and filters leak, each with the VRF that it goes to.
+    pub leaks: BTreeSet<(KeyRange, VrfId)>,
     /// The matches of all filters that divert.
     pub diverting: BTreeSet<Match>,
     /// Where the destinations of any of these rules begin, and the keys after their ends.
@@ -190,6 +192,7 @@ struct Parts {
     relayed: Vec<(KeyRange, Prefix)>,
     unmodelled: Vec<KeyRange>,
     denied: Vec<KeyRange>,
+    leaked: Vec<(KeyRange, VrfId)>,
 }
 
 impl RuleReader for ClaimsReader {
@@ -236,13 +239,19 @@ impl ClaimsReader {
             (Claims::default(), <[Vec<KeyRange>; 3]>::default());
         for (id, Reading { tables, longest, mut parts }) in switches {
             longest.finish(|part, it| parts.add(part, it));
-            let Parts { claimed, relayed, unmodelled, denied } = parts;
+            let Parts { claimed, relayed, unmodelled, denied, leaked } = parts;
+            claims.leaks.extend(leaked);
             all_denied.extend(denied);
             claims.down.extend(tables.down.iter().map(|port| (id, port.clone())));
             claims.unmodelled.insert(id, unmodelled.into_iter().collect());
             let view = View { network: &network, id, tables: &tables };
             let filters = tables.filters.values();
             claims.diverting.extend(filters.clone().map(|it| it.matching));
+            for filter in filters.clone() {
+                let Some(Handling::Leaks(vrf)) = view.filter(filter) else { continue };
+                let own = destinations(&filter.matching, &network);
+                claims.leaks.extend(own.ranges().iter().map(|&it| (it, vrf)));
+            }
             let relaying = filters.clone().filter(|it| view.filter(it) == Some(Handling::Relays));
             claims.fragile_matches.extend(relaying.map(|it| it.matching.into()));
             // The switch's own packets meet no filter that is limited to ports.
@@ -280,6 +289,7 @@ impl Parts {
             Handling::Relays => self.relayed.push((part, route)),
             Handling::Unmodelled => self.unmodelled.push(part),
             Handling::Denies => self.denied.push(part),
+            Handling::Leaks(vrf) => self.leaked.push((part, vrf)),
             _ => {}
         }
     }

@@ -28,6 +28,8 @@ pub struct Debts {
     /// By id, since a restored log may number them otherwise.
     pub(super) vrfs: Vec<Name>,
     pub(super) owed: Vec<Owed>,
+    /// The last sweep asked the engine what was lost. One of 0.7.0 left out what filters and rewrites lose.
+    pub(crate) is_exact: bool,
     /// What is or has been owed, and may have been paid only by a change that isn't installed.
     #[serde(with = "as_prefixes")]
     pub(crate) repaid: Scope,
@@ -379,6 +381,22 @@ impl Debts {
         }
     }
 
+    /// Likewise for one that an alert shows, whatever delivered it. It leaves what is on record as it is.
+    pub(crate) fn owe_if_unknown(&mut self, (vrf, dst): (VrfId, Prefix), since: &Moment) {
+        let part = Part { vrf, dst, names: Names::only(dst) };
+        let mut known = self.owed.iter().flat_map(|it| &it.parts);
+        if !known.any(|it| it.vrf == vrf && it.dst.overlaps(dst)) {
+            self.owed.push(Owed {
+                since: since.clone(),
+                switch: None,
+                demand: Demand::Delivery(Match::ANY),
+                retired_by: Vec::new(),
+                is_adopted: false,
+                parts: vec![part],
+            });
+        }
+    }
+
     /// Likewise, for a fault that is known to have been expected.
     pub fn accept(&mut self, cause: String, matching: Match, network: &Network) {
         let headers = Headers::new(matching, destinations(&matching, network));
@@ -409,9 +427,21 @@ impl Debts {
     /// it once more after that.
     pub fn adopt(&mut self, lost: Debts, network: &Network, is_resynced: bool) {
         self.adopt_owed(&lost, None, network);
+        self.adopt_accepted(lost, |_| true, network, is_resynced);
+    }
+
+    /// The backup's acceptances that it lacks have ended, if it `knows_of` their root causes.
+    pub(crate) fn adopt_accepted(
+        &mut self,
+        lost: Debts,
+        knows_of: impl Fn(&str) -> bool,
+        network: &Network,
+        is_resynced: bool,
+    ) {
         let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
         if lost.swept_ms > self.adopted_ms {
             (self.adopted_ms, self.outdated) = (lost.swept_ms, self.accepted.clone());
+            self.outdated.retain(|it| knows_of(&it.cause));
             // What was expected after the restore is newer still.
             let newer =
                 self.since_restore.as_ref().map(SinceRestore::withdrawn).unwrap_or_default();
@@ -519,6 +549,18 @@ impl Debts {
         self.accepted.extend(other.accepted.iter().filter(|it| of_cause(&it.cause)).cloned());
     }
 
+    pub(crate) fn has_a_first_resync_after(&self, step: Position) -> bool {
+        self.since_restore.as_ref().is_some_and(|it| it.first_resyncs.last() > Some(&step))
+    }
+
+    pub(crate) fn is_of_the_backup(&self, step: Position) -> bool {
+        self.since_restore.as_ref().is_some_and(|it| step <= it.kept_through)
+    }
+
+    pub(crate) fn adopted_ms(&self) -> u64 {
+        self.adopted_ms
+    }
+
     pub(crate) fn swept_ms(&self) -> u64 {
         self.swept_ms
     }
@@ -563,6 +605,7 @@ impl Debts {
             alike.and_modify(|known| known.parts.extend(&it.parts)).or_insert(it);
         }
         self.owed = owed.into_values().collect();
+        self.is_exact &= other.is_exact;
         for (switch, parts) in other.hidden {
             self.hidden.entry(switch).or_default().extend(parts);
         }

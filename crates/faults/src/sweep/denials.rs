@@ -30,6 +30,7 @@ pub(super) struct Denials {
     /// Holds every destination that has had a loss so far.
     losing: RangeMap<()>,
     new: Vec<Denial>,
+    waived: Vec<Headers>,
 }
 
 /// Headers with a loss that a switch may have stopped delivering.
@@ -54,6 +55,11 @@ impl Denials {
             return self.losing.insert(KeyRange::ALL, ());
         };
         routes.into_iter().for_each(|(vrf, dst)| self.losing.insert(KeyRange::of(vrf, dst), ()));
+    }
+
+    /// These did work. So while a rule still leads to them, their loss is no mere warning.
+    pub fn note_waived(&mut self, retired: Vec<Headers>) {
+        self.waived = retired;
     }
 
     pub fn note_moves(&mut self, position: Position, moves: &Moves, network: &Network) {
@@ -94,9 +100,11 @@ impl Denials {
         }
         self.new.retain(|it| !it.headers.within.ranges().is_empty());
         let new = replay(source, (window, last.swept), &self.new).await?;
-        let all = new.into_iter().chain(last.denied.iter().cloned());
+        let waived = within(self.waived, &claims.fragile);
+        let all = new.into_iter().chain(waived).chain(last.denied.iter().cloned());
         let mut alike = BTreeMap::<MatchExcept, Vec<Scope>>::new();
-        for Headers { matching, within, except } in within(all, claimed) {
+        for Headers { matching, within, except } in within(all, &union([claimed, &claims.fragile]))
+        {
             let fields = MatchExcept { matching: fields_of(&matching), except };
             alike.entry(fields).or_default().push(within);
         }

@@ -7,31 +7,31 @@ use std::collections::BTreeMap;
 use hopcheck_model::{KeyRange, Position, Scope, VrfId};
 
 use super::Sweep;
+use super::claims::Claims;
 use super::deliveries::Said;
 use super::moves::{Moves, RouteMove};
 use super::ranges::{in_vrf, intersection, prefixes, union};
 
 pub(super) struct Leaks {
     own: Scope,
-    /// For each VRF that owes, the same addresses in the others that rewrites lead to.
+    /// For each VRF that owes, the same addresses in the others that it leaks them to.
     homes: BTreeMap<VrfId, Scope>,
 }
 
 impl Leaks {
-    pub fn new(sweep: &Sweep, said: &BTreeMap<Position, Said>, own: &Scope) -> Self {
+    pub fn new(
+        sweep: &Sweep,
+        (said, claims): (&BTreeMap<Position, Said>, &Claims),
+        own: &Scope,
+    ) -> Self {
         let old = sweep.debts.owed.iter().filter(|it| it.switch.is_none()).map(|it| it.scope());
         let new = said.values().flat_map(|it| it.lost.found.values());
         let owed = intersection(&union(Vec::from_iter(old).iter().chain(new)), own);
-        let targets = sweep.targets.iter().filter_map(|it| Some(KeyRange::of(it.vrf?, it.dst)));
-        let targets = Scope::from_iter(targets);
-        let mut vrfs = Vec::from_iter(sweep.targets.iter().filter_map(|it| it.vrf));
-        vrfs.sort_unstable();
-        vrfs.dedup();
         let mut homes = BTreeMap::<_, Vec<KeyRange>>::new();
-        for (vrf, dst) in owed.ranges().iter().copied().flat_map(prefixes) {
-            let others = vrfs.iter().filter(|it| **it != vrf);
-            let there = others.flat_map(|&it| targets.within(KeyRange::of(it, dst)));
-            there.for_each(|it| homes.entry(vrf).or_default().push(it));
+        for &(range, to) in &claims.leaks {
+            for (vrf, dst) in owed.within(range).flat_map(prefixes) {
+                homes.entry(vrf).or_default().push(KeyRange::of(to, dst));
+            }
         }
         let homes = homes.into_iter().map(|(vrf, all)| (vrf, all.into_iter().collect())).collect();
         Self { own: own.clone(), homes }

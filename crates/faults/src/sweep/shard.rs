@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Edit, Expect, Footprint, Header, Key, KeyRange, Match, Moment, Network, Op, Port, Position,
-    Scope, SwitchId, VrfId,
+    Edit, Expect, Footprint, Header, Key, KeyRange, Match, Moment, Name, Network, Op, Port,
+    Position, Scope, Step, SwitchId, VrfId,
 };
 
 use super::acceptance::{Acceptances, Expectation, corners, header_in};
@@ -60,8 +60,6 @@ pub(super) async fn sweep(
 ) -> Result<Swept, Unsupplied> {
     let (from, own) = (sweep.debts.swept, Scope::from(source.assignment.range));
     let window = source.window(from, sweep.at, sweep.targets()).await?;
-    let mut past = Past::read(sweep, source, &window, &BTreeMap::new()).await?;
-
     let mut engine = source.engine(own.clone(), sweep.at, &Window::default()).await?;
     let network = &source.open(own.clone(), sweep.at).await?.network;
     let in_vrf = |(vrf, _)| destinations(&Match { vrf: Some(vrf), ..Match::ANY }, network);
@@ -70,10 +68,11 @@ pub(super) async fn sweep(
     source.read(&mut claims).await?;
     let mut claims = claims.finish();
 
+    let mut past = Past::read(sweep, source, &window, (&BTreeMap::new(), &claims)).await?;
     let nominations = std::mem::take(&mut past.nominations);
     let said = nominations.ask((sweep, &window), source, (&mut engine, &claims), &scope).await?;
     if !said.is_empty() {
-        past = Past::read(sweep, source, &window, &said).await?;
+        past = Past::read(sweep, source, &window, (&said, &claims)).await?;
     }
     past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
     past.translate_witnesses(&claims, &sweep.debts.accepted);
@@ -85,8 +84,9 @@ pub(super) async fn sweep(
     let all_claimed = union([&claimed, &claimed_in(source, asked, sweep.at).await?]);
     let repaid = past.account.owed_or_repaid(KeyRange::ALL);
     let given_up = past.account.given_up();
+    past.denials.note_waived(std::mem::take(&mut past.account.waived));
     past.account.check_conditions(&all_claimed);
-    past.account.settle(&mut engine, &claims);
+    past.account.settle(&mut engine, &claims, sweep.now_ms);
     let gains = past.gains(&claims, &claimed, network);
     let (since_restore, owed) = (past.account.since_restore.take(), past.account.close());
     // Nothing is due in a removed VRF, and no route to a loopback that is gone, until those are back.
@@ -187,6 +187,7 @@ pub(super) async fn sweep(
             swept_ms: sweep.now_ms,
             vrfs: vrfs.collect(),
             owed,
+            is_exact: true,
             repaid,
             given_up,
             unseen: past.unseen,
@@ -213,6 +214,24 @@ pub(super) async fn sweep(
         is_unsure,
         grown: findings.grown,
     })
+}
+
+/// The links that a step shuts at each switch. One whose edge port it shuts too has none, since its faults
+/// may be that port's.
+fn shut_by(step: &Step, network: &Network) -> BTreeMap<Name, Shut> {
+    let (mut all, mut mixed) = (BTreeMap::<Name, Shut>::new(), BTreeSet::new());
+    for (id, op) in step.ops() {
+        let (Op::SetPort { port, up: false }, switch) = (op, network.switch(id)) else { continue };
+        let Some(Port::Link { peer, .. }) = switch.ports.get(port) else {
+            mixed.insert(&switch.name);
+            continue;
+        };
+        for end in [&switch.name, network.switch_name(*peer)] {
+            all.entry(end.clone()).or_default().insert((switch.name.clone(), port.clone()));
+        }
+    }
+    all.retain(|switch, _| !mixed.contains(switch));
+    all
 }
 
 /// Cuts each debt into a part, and the rest.
@@ -245,14 +264,14 @@ impl Past {
         sweep: &Sweep,
         source: &mut Source<'_, impl Supplier>,
         window: &Window,
-        said: &BTreeMap<Position, Said>,
+        (said, claims): (&BTreeMap<Position, Said>, &Claims),
     ) -> Result<Self, Unsupplied> {
         let (debts, scope) = (&sweep.debts, Scope::from(source.assignment.range));
         let mut past = Past { account: Account::open(debts, &scope), ..Past::default() };
         (past.denials, past.unseen) = (Denials::after(debts), debts.unseen.clone());
         let owed = debts.owed.iter().flat_map(|it| &it.parts);
         owed.for_each(|part| past.interrupted.insert(part.range(), ()));
-        let leaks = Leaks::new(sweep, said, &scope);
+        let leaks = Leaks::new(sweep, (said, claims), &scope);
         let mut switches = switches(sweep, source, window, leaks.scope()).await?;
         let (mut retiring, no_news) = (Vec::from_iter(&sweep.retiring), Said::default());
         past.account.catch_up(&switches.network);
@@ -393,12 +412,7 @@ impl Past {
             true => scope.clone(),
             false => moves.routes.iter().map(|it| it.range).collect(),
         };
-        let shut = Shut::from_iter(step.ops().filter_map(|(switch, op)| {
-            let Op::SetPort { port, up: false } = op else { return None };
-            let switch = network.switch(switch);
-            matches!(switch.ports.get(port)?, Port::Link { .. })
-                .then(|| (switch.name.clone(), port.clone()))
-        }));
+        let shut = shut_by(step, network);
         for expect @ Expect { matching, .. } in expects {
             let cut = |matching: Match, to: &Scope| {
                 Headers::new(matching, intersection(&destinations(&matching, network), to))

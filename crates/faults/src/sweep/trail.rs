@@ -16,6 +16,7 @@ use hopcheck_model::{
 use hopcheck_oracle::{Finding, Site};
 
 use super::acceptance::Expectation;
+use super::audits::last_switch;
 use super::debts::{Headers, Overlap, Shut, fields_of};
 use super::ranges::host_of;
 
@@ -246,7 +247,13 @@ impl Trail {
                 for fault in new {
                     let (cause, mut own) = meant.passed_to(fault, step);
                     if fault.witness.paths.last().is_some_and(|it| it.end == End::NoLivePort) {
-                        own.shut.clone_from(shut);
+                        own.shut.extend(
+                            last_switch(fault)
+                                .and_then(|it| shut.get(it))
+                                .into_iter()
+                                .flatten()
+                                .cloned(),
+                        );
                     }
                     self.meant.insert(cause, own);
                 }

@@ -6,6 +6,8 @@ use hopcheck_api::{self as api, SubmitResponse};
 use hopcheck_messages::bulk;
 use hopcheck_model::{Name, Position, Seq, Verdict};
 
+const MEMORY_FOR_A_BYTE_OF_JSON: usize = 2;
+
 pub struct Response {
     pub verdicts: Vec<LineVerdict>,
     /// All but the verdicts.
@@ -33,6 +35,15 @@ pub enum LineVerdict {
         id: u64,
         own: Box<Verdict>,
         step: Arc<Verdict>,
+        /// What it [counts as](super::unread) while it waits.
+        weight: usize,
+    },
+    /// All of it is in `json`, which was compressed from so many `bytes`.
+    Packed {
+        id: u64,
+        own: Box<Verdict>,
+        json: Box<[u8]>,
+        bytes: usize,
     },
 }
 
@@ -52,13 +63,38 @@ impl LineVerdict {
         if step.violations.is_empty() && step.suspected.is_empty() {
             return Self::Encoded(api::Verdict::encode_verdict(id, &own));
         }
-        Self::Witnessed { id, own: own.into(), step }
+        Self::Witnessed { id, own: own.into(), step, weight: 0 }
+    }
+
+    /// For one whose witnesses are no other line's.
+    pub(super) fn weighed(mut self, is_to_be_packed: bool) -> Self {
+        let bytes = self.bytes();
+        match &mut self {
+            Self::Witnessed { id, own, .. } if is_to_be_packed => {
+                let (id, own) = (*id, own.clone());
+                let text = self.encode().json;
+                let json = Box::from(&lz4_flex::compress(text.as_bytes())[..]);
+                return Self::Packed { id, own, json, bytes: text.len() };
+            }
+            Self::Witnessed { weight, .. } => *weight = bytes * MEMORY_FOR_A_BYTE_OF_JSON,
+            _ => {}
+        }
+        self
+    }
+
+    /// About how much memory its own witnesses take.
+    pub(super) fn weight(&self) -> usize {
+        match self {
+            Self::Witnessed { weight, .. } => *weight,
+            Self::Packed { json, .. } => json.len(),
+            Self::Safe { .. } | Self::Encoded(_) => 0,
+        }
     }
 
     pub fn id(&self) -> u64 {
         match self {
             Self::Encoded(it) => it.id,
-            Self::Safe { id, .. } | Self::Witnessed { id, .. } => *id,
+            Self::Safe { id, .. } | Self::Witnessed { id, .. } | Self::Packed { id, .. } => *id,
         }
     }
 
@@ -66,7 +102,7 @@ impl LineVerdict {
         match self {
             Self::Safe { .. } => api::Outcome::Safe,
             Self::Encoded(it) => it.result(),
-            Self::Witnessed { own, .. } => own.result.into(),
+            Self::Witnessed { own, .. } | Self::Packed { own, .. } => own.result.into(),
         }
     }
 
@@ -76,6 +112,7 @@ impl LineVerdict {
         match self {
             Self::Safe { switch, .. } => FIELDS + switch.len(),
             Self::Encoded(it) => FIELDS + it.switch.len() + it.json.len(),
+            Self::Packed { bytes, .. } => FIELDS + bytes,
             Self::Witnessed { own, step, .. } => {
                 let meta = own.meta.as_ref().map_or(0, |it| it.json().len());
                 FIELDS + meta + bulk(step.violations.iter().chain(&step.suspected))
@@ -89,7 +126,12 @@ impl LineVerdict {
                 api::Verdict::safe(id, &switch, seq, position)
             }
             Self::Encoded(it) => it,
-            Self::Witnessed { id, own, step } => {
+            Self::Packed { id, own, json, bytes } => {
+                let json = lz4_flex::decompress(&json, bytes).expect("it was packed here");
+                let json = String::from_utf8(json).expect("it was text");
+                api::Verdict { json, ..api::Verdict::encode_verdict(id, &own) }
+            }
+            Self::Witnessed { id, own, step, .. } => {
                 let Verdict { violations, suspected, .. } = Arc::unwrap_or_clone(step);
                 api::Verdict::encode_verdict(id, &Verdict { violations, suspected, ..*own })
             }

@@ -115,7 +115,6 @@ fn a_gated_file_whose_later_step_replaces_an_earlier_can_be_sent_again_and_finis
     assert_eq!(seqs(&cluster)[0], 6);
 }
 
-/// A busy machine may take any time over a single step, so longer and longer deadlines are tried, with fewer steps.
 #[test]
 fn a_retry_tells_of_the_recorded_steps_behind_one_that_has_been_overwritten() {
     let cluster = Cluster::fabric(&[]);
@@ -132,6 +131,21 @@ fn a_retry_tells_of_the_recorded_steps_behind_one_that_has_been_overwritten() {
 
 #[test]
 fn each_step_of_a_file_has_the_whole_deadline() {
+    let cluster = Cluster::fabric(&[]);
+    for (switch, gate) in [("tor1", "&if_safe=true"), ("tor2", "")] {
+        let file = String::from_iter((1..=2000).map(|it| line(it, switch, it, &[])));
+        let finishes = |_| {
+            let verdicts = post(&cluster, &format!("changes?deadline_ms=500{gate}"), &file);
+            verdicts.iter().all(|it| it["result"] == "safe")
+        };
+        // A busy machine may take that long over a single step.
+        assert!((0..10).any(finishes), "{switch}");
+    }
+}
+
+/// A busy machine may take any time over a single step, so longer and longer deadlines are tried, with fewer steps.
+#[test]
+fn even_one_that_is_begun_after_a_whole_deadline() {
     let cluster = Cluster::fabric(&[]);
     for (index, gate) in [(0, "if_safe=true"), (1, "if_safe=false")] {
         let (last_seq, mut file) = (|| seqs(&cluster)[index], String::new());

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use hopcheck_model::Seq;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status};
@@ -112,10 +113,9 @@ impl Switch {
 
     /// A stream that never arbitrates takes no part in elections, and ends when the switch restarts.
     async fn disconnected(&self) -> Result<(), Status> {
-        let silence = futures::stream::pending();
         let mut responses =
-            self.connection.open(Method::StreamChannel, Default::default(), silence).await?;
-        while responses.message().await?.is_some() {}
+            self.connection.listen(Method::StreamChannel, Default::default(), None).await?;
+        while responses.try_next().await?.is_some() {}
         Ok(())
     }
 

@@ -1,8 +1,9 @@
 //! What it costs a replica to fetch the tables that rewrites lead to, and that it misses no step for it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use hopcheck_model::{Change, Position, Seq, SwitchId};
+use hopcheck_model::{Change, Kind, Position, Seq, SwitchId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -135,6 +136,61 @@ fn late_rewrites_are_judged_on_their_targets_past_as_in_one_shard() {
         late += whole.iter().filter(|it| it.contains("late: true")).count();
     }
     assert!(late > 20, "{late}");
+}
+
+fn renewed(world: &World) -> usize {
+    world.verifiers.values().map(|it| it.renewed).sum()
+}
+
+/// By the replicas' clocks, with a change now and then.
+fn pass_two_minutes(world: &mut World) {
+    for _ in 0..12 {
+        let seq = world.sent.iter().filter(|it| it.0.switch == SwitchId(2)).count() as u64 + 1;
+        world.report("s2", seq, &[r#"{"op": "delete_filter", "id": "none"}"#]);
+        world.skip_replicas_clocks(Duration::from_secs(10));
+        world.ticks(60);
+    }
+}
+
+#[test]
+fn a_shard_gives_up_the_tables_of_a_withdrawn_leak_and_fetches_them_anew_for_the_next() {
+    let (mut world, _) = start(1, &THREE, Some(3));
+    assert!(world.edit(None, &[r#"{"edits": [{"op": "add_vrf", "vrf": "tenant"}]}"#]).is_none());
+    let hosts = Vec::from_iter(
+        (0..1000).map(|it| out_of(&format!("9.0.{}.{}", it / 250, it % 250), "host")),
+    );
+    world.report("s0", 1, &Vec::from_iter(hosts.iter().map(String::as_str)));
+    let rules_later = |world: &mut World| {
+        pass_two_minutes(world);
+        world.leader.status().shards[2].rules
+    };
+    let own = rules_later(&mut world);
+    let leak = r#"{"op": "set_route", "vrf": "tenant", "dst": "9.0.0.0/8", "action": {"lookup": "default"}}"#;
+    world.report("s0", 2, &[leak]);
+    assert_eq!((rules_later(&mut world), renewed(&world)), (own + 1001, 0));
+    world.report("s0", 3, &[r#"{"op": "delete_route", "vrf": "tenant", "dst": "9.0.0.0/8"}"#]);
+    assert_eq!((rules_later(&mut world), renewed(&world)), (own, REPLICAS));
+    world.report("s1", 1, &[&out_of("9.0.0.7", "left")]);
+    world.report("s0", 4, &[&out_of("9.0.0.7", "right")]);
+    world.report("s0", 5, &[leak]);
+    let verdict = world.verdict(world.sent.len() - 1);
+    assert!(verdict.violations.iter().any(|it| it.kind == Kind::Loop && it.header.vrf == "tenant"));
+}
+
+#[test]
+fn and_the_names_of_ports_that_have_come_and_gone() {
+    let (mut world, _) = start(1, &THREE, Some(1));
+    world.ticks(100);
+    for seq in 1..=110 {
+        let ports = Vec::from_iter((0..1000).map(|it| format!("veth{seq}-{it}")));
+        world.report(
+            "s0",
+            seq,
+            &[&format!(r#"{{"op": "set_group", "id": "g", "ports": {ports:?}}}"#)],
+        );
+    }
+    (0..2).for_each(|_| pass_two_minutes(&mut world));
+    assert_eq!(renewed(&world), REPLICAS);
 }
 
 /// Expected to fail: the set of targets never shrinks.

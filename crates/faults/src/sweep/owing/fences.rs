@@ -3,16 +3,20 @@
 //! Their routes can then go with no packet lost, and the deny can go after those. So each has a debt from
 //! the start, which a *fence* keeps from being due while that switch claims the address or denies it.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use hopcheck_engine::{Engine, RuleReader};
-use hopcheck_model::{Action, KeyRange, Match, Name, Op, Scope, Stage, SwitchId};
+use hopcheck_model::{
+    Action, Filter, KeyRange, Match, Name, Network, Op, Prefix, Scope, Stage, SwitchId,
+};
 
 use super::{Account, Debt, Occasion, WHOLE};
 use crate::sweep::claims::Claims;
 use crate::sweep::debts::{Demand, Names, Retirement, fields_of};
 use crate::sweep::moves::RouteMove;
-use crate::sweep::ranges::{destinations, difference, intersection, outside, prefixes, union};
+use crate::sweep::ranges::{RangeMap, destinations, difference, intersection, outside, prefixes};
 
 impl Retirement {
     /// No route is so long, so none ends it.
@@ -73,8 +77,8 @@ impl Account {
         }
     }
 
-    /// Takes away the fences of what their switches neither would deliver, nor deny.
-    pub(super) fn lower_fences(&mut self, engine: &Engine, claims: &Claims) {
+    /// Takes away the fences of what their switches neither would deliver, nor deny. It is due from now.
+    pub(super) fn lower_fences(&mut self, engine: &Engine, claims: &Claims, now_ms: u64) {
         let Some(debts) = self.debts.get_mut(&WHOLE) else { return };
         let switch_of = |debt: &Debt| engine.network().switch_id(debt.switch.as_ref()?);
         let mut unclaimed = Vec::new();
@@ -88,38 +92,64 @@ impl Account {
             return;
         }
         let switches = unclaimed.iter().filter_map(|it| switch_of(&it.1)).collect();
-        let mut denies = Denies { switches, matches: BTreeMap::new() };
-        engine.read_rules(&Scope::default(), &mut denies);
-        let denied = BTreeMap::from_iter(denies.matches.into_iter().map(|(switch, all)| {
-            (
-                switch,
-                union(&Vec::from_iter(all.iter().map(|it| destinations(it, engine.network())))),
-            )
-        }));
+        let mut acls = Acls { switches, filters: BTreeMap::new() };
+        engine.read_rules(&Scope::default(), &mut acls);
+        let denied = acls.denied(engine.network());
         for (range, mut debt) in unclaimed {
-            let own = switch_of(&debt).and_then(|it| denied.get(&it));
+            let own = switch_of(&debt).and_then(|it| denied.get(&it)).into_iter().flatten();
+            // One for some egress ports is taken for another port's, unless it lies within the lost route.
+            let route = KeyRange::of(range.first.vrf, debt.names.claimed);
+            let own = own.filter(|(whole, is_bound, _)| {
+                !is_bound
+                    || whole.is_some_and(|it| route.covers(&KeyRange::of(range.first.vrf, it)))
+            });
+            let fenced = own.flat_map(|it| it.2.within(range)).collect();
             debt.retired_by.retain(|it| !it.is_a_fence());
-            for part in own.map_or(vec![range], |it| outside(range, it)) {
-                debts.insert(part, debt.clone());
-            }
+            Arc::make_mut(&mut debt.since).unix_ms = now_ms;
+            outside(range, &fenced).into_iter().for_each(|it| debts.insert(it, debt.clone()));
         }
     }
 }
 
-/// Gathers the filters by which some switches deny whole addresses.
-struct Denies {
+/// Gathers some switches' filters.
+struct Acls {
     switches: BTreeSet<SwitchId>,
-    matches: BTreeMap<SwitchId, Vec<Match>>,
+    filters: BTreeMap<SwitchId, Vec<Arc<Filter>>>,
 }
 
-impl RuleReader for Denies {
+/// A deny's prefix, whether it is for some egress ports only, and the destinations that it stops.
+type Denied = (Option<Prefix>, bool, Scope);
+
+impl Acls {
+    /// The denies for whole addresses, less what an earlier filter lets pass.
+    fn denied(self, network: &Network) -> BTreeMap<SwitchId, Vec<Denied>> {
+        let denied = |mut filters: Vec<Arc<Filter>>| {
+            filters.sort_by_key(|it| Reverse(it.priority));
+            let (mut all, mut passed) = (Vec::new(), [RangeMap::default(), RangeMap::default()]);
+            for Filter { matching, action, stage, ports, .. } in filters.iter().map(Arc::as_ref) {
+                let (own, is_out) = (destinations(matching, network), *stage == Stage::Out);
+                let passed = &mut passed[usize::from(is_out)];
+                if *action != Action::Deny {
+                    own.ranges().iter().for_each(|&it| passed.insert(it, ()));
+                } else if fields_of(matching) == Match::ANY && (ports.is_none() || is_out) {
+                    let holes =
+                        own.ranges().iter().flat_map(|&it| passed.within(it)).map(|it| it.0);
+                    let dst = matching.dst.map(|it| it.enclosing());
+                    all.push((dst, ports.is_some(), difference(&own, &holes.collect())));
+                }
+            }
+            all
+        };
+        self.filters.into_iter().map(|(switch, own)| (switch, denied(own))).collect()
+    }
+}
+
+impl RuleReader for Acls {
     fn take(&mut self, switch: SwitchId, rule: &Op) {
         if let Op::SetFilter(it) = rule
-            && it.action == Action::Deny
-            && fields_of(&it.matching) == Match::ANY
-            && (it.ports.is_none() || it.stage == Stage::Out)
+            && self.switches.contains(&switch)
         {
-            self.matches.entry(switch).or_default().push(it.matching);
+            self.filters.entry(switch).or_default().push(it.clone());
         }
     }
 

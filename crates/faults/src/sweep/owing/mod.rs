@@ -78,6 +78,8 @@ pub(super) struct Account {
     given_up: BTreeMap<Name, RangeMap<()>>,
     pub since_restore: Option<SinceRestore>,
     pub hidden: Hidden,
+    /// What was due when a waiver retired it.
+    pub waived: Vec<Headers>,
 }
 
 impl Account {
@@ -261,7 +263,7 @@ impl Account {
             let ranges = lost.ranges().iter().flat_map(|&it| news(&demand_of(&fields), it));
             self.lose(occasion, moves, Headers::new(fields, difference(&ranges.collect(), &told)));
         }
-        routes.iter().for_each(|it| self.deny(occasion, it, |_| true));
+        routes.iter().for_each(|it| self.deny(occasion, it));
         let unknown = &occasion.said.lost.unknown;
         if let Some(witness) =
             occasion.witness.filter(|it| unknown.holds(host_of(&it.header).first))
@@ -284,7 +286,6 @@ impl Account {
         let (expected, is_indirect) = (Expected::of(occasion), |it: &Debt| it.switch.is_none());
         for moved in moves {
             self.withdraw(occasion, &expected, moved, is_indirect);
-            self.deny(occasion, moved, is_indirect);
         }
     }
 
@@ -513,7 +514,7 @@ impl Account {
     }
 
     /// A deny in the place of an address's own route retires it, unless packets are still lost on the way.
-    fn deny(&mut self, occasion: &Occasion, moved: &RouteMove, is_meant: impl Fn(&Debt) -> bool) {
+    fn deny(&mut self, occasion: &Occasion, moved: &RouteMove) {
         let Some(before) = moved.before.filter(|_| moved.comes_to_deny()) else { return };
         let switch = occasion.network.switch_name(moved.switch);
         let is_its_own = |debt: &Debt| {
@@ -522,7 +523,7 @@ impl Account {
         };
         for range in outside(moved.range, &occasion.said.still_lost) {
             self.alter(range, |demand, debt| {
-                (is_a_delivery(demand) && is_meant(debt) && is_its_own(debt)).then_some(None)
+                (is_a_delivery(demand) && is_its_own(debt)).then_some(None)
             });
         }
     }
@@ -623,11 +624,17 @@ impl Account {
         is_older: impl Fn(&Debt) -> bool,
     ) {
         let Some(dst) = matching.dst.and_then(|it| it.as_prefix()) else { return };
+        let is_just_it = |demand: &Demand, debt: &Debt| {
+            debt.names.lost.covers(dst) && is_within(demand, matching) && is_older(debt)
+        };
         for &range in within.ranges() {
-            self.alter(range, |demand, debt| {
-                let is_just_it = debt.names.lost.covers(dst) && is_within(demand, matching);
-                (is_just_it && is_older(debt)).then_some(None)
-            });
+            for (demand, debts) in &self.debts {
+                let Demand::Delivery(fields) = *demand else { continue };
+                let own = debts.within(range);
+                let own = own.filter(|(_, it)| it.retired_by.is_empty() && is_just_it(demand, it));
+                self.waived.extend(own.map(|(part, _)| Headers::new(fields, part.into())));
+            }
+            self.alter(range, |demand, debt| is_just_it(demand, debt).then_some(None));
         }
     }
 
@@ -672,7 +679,7 @@ impl Account {
     }
 
     /// Drops what the engine delivers, and the routes to what is no longer a loopback.
-    pub fn settle(&mut self, engine: &mut Engine, claims: &Claims) {
+    pub fn settle(&mut self, engine: &mut Engine, claims: &Claims, now_ms: u64) {
         let (network, mut visits) = (engine.network().clone(), MOST_VISITS);
         let (mut left, mut lost) = (Vec::new(), Vec::new());
         for (demand, debts) in &mut self.debts {
@@ -721,7 +728,7 @@ impl Account {
         for (demand, range, debt) in left {
             self.debts.entry(demand).or_default().insert(range, debt);
         }
-        self.lower_fences(engine, claims);
+        self.lower_fences(engine, claims, now_ms);
         // The deliveries come first.
         let mut wanted = None;
         for (demand, debts) in &mut self.debts {

@@ -170,3 +170,72 @@ fn what_was_expected_since_the_backup_does_not_page_when_a_resync_shows_it() {
         assert_eq!(play(scene, &[Mend, Break]), 1);
     }
 }
+
+/// The switch sends its tables, with this action for the prefix.
+fn resync_to(scene: &mut Scene, switch: &str, action: serde_json::Value) {
+    let mut shown = change(scene.world.oracle.network(), switch, vec![route(NEW, action)]);
+    shown.ops = [tables_of(scene, shown.switch), shown.ops].concat();
+    scene.world.record(Change { resync: true, ..shown }.into());
+}
+
+#[test]
+fn a_mistaken_restore_hands_on_what_was_expected_since_the_right_backup() {
+    for (tuesday, wednesday, firing) in [
+        (&[Break, Mend][..], &[Drain][..], 0),
+        (&[Break], &[Mend, Drain], 0),
+        (&[Drain], &[], 0),
+        (&[Drain], &[Mend, Break], 1),
+    ] {
+        let mut mistaken = restore(after(&[]), &after(&[tuesday, wednesday].concat()));
+        resync_to(&mut mistaken, "spine1", "discard".into());
+        assert_eq!(finish(&mut mistaken), firing);
+        let scene = &mut restore(after(tuesday), &mistaken);
+        resync_to(scene, "spine1", "discard".into());
+        assert_eq!(finish(scene), firing, "after {} and {} events", tuesday.len(), wednesday.len());
+    }
+}
+
+#[test]
+fn so_does_a_restore_whose_tables_have_yet_to_show_it() {
+    for backup in [&[][..], &[Break, Mend]] {
+        let first = restore(after(&[]), &after(&[Break, Mend, Drain]));
+        let scene = &mut restore(after(backup), &first);
+        resync_to(scene, "spine1", "discard".into());
+        assert_eq!(finish(scene), 0);
+    }
+}
+
+#[test]
+fn an_outage_from_before_a_resync_does_not_go_on_as_the_expected_fault_that_it_shows() {
+    for (is_of_the_backup, is_last) in [(false, true), (false, false), (true, true), (true, false)]
+    {
+        let (mut backup, mut lost) = (after(&[]), after(&[]));
+        if is_of_the_backup {
+            for each in [&mut backup, &mut lost] {
+                each.lead("spine1", NEW, &[]);
+                each.settle();
+            }
+        }
+        assert_eq!(play(&mut lost, &[Mend, Drain]), 0);
+        if !is_of_the_backup {
+            backup = Scene::new(Default::default());
+            backup.leader.pages.handle_log(Ancestry::default());
+            backup.settle();
+        }
+        let scene = &mut restore(backup, &lost);
+        if !is_of_the_backup {
+            scene.lead("tor2", NEW, &["h"]);
+            resync_to(scene, "tor1", json!({"ports": ["up1"]}));
+        }
+        assert_ne!(scene.settle(), 0);
+        resync_to(scene, "spine1", "discard".into());
+        scene.leader.awaits_a_resync = !is_last;
+        for _ in 0..6 {
+            scene.round();
+            let told = scene.leader.paged("summary");
+            assert!(!told.iter().any(|it| it.contains("discards")), "{is_of_the_backup}: {told:?}");
+        }
+        assert_eq!(finish(scene), 0);
+        assert_eq!(play(scene, &[Mend, Break]), 1);
+    }
+}

@@ -157,3 +157,29 @@ fn but_only_once_both_ends_are_up_and_the_route_has_had_its_time() {
         play.mend();
     });
 }
+
+#[test]
+fn a_host_port_stays_shut_on_purpose_when_the_links_that_were_shut_with_it_return() {
+    Fabric::new().play(|play| {
+        let ports = |all: &[&str], up| Vec::from_iter(all.iter().flat_map(|it| port(it, up)));
+        play.mean(
+            "leaf1",
+            ports(&["h1", "up1", "up2"], false),
+            expect(Kind::BlackHole, "0.0.0.0/0"),
+        );
+        play.change("leaf1", ports(&["up1", "up2"], true));
+        play.assert_silent();
+    });
+}
+
+#[test]
+#[should_panic(expected = "10.1.1.0/24: {}")]
+fn known_issue_a_route_that_is_not_back_pages_while_another_link_of_that_shut_is_down() {
+    Fabric::new().play(|play| {
+        let both = [port("d1", false), port("d2", false)].concat();
+        play.mean("spine1", both, expect(Kind::BlackHole, AGGREGATE));
+        play.change("spine1", [unroute(RACKS[0])]);
+        play.mean("spine1", port("d1", true), expect(Kind::BlackHole, RACKS[1]));
+        play.assert_pages(RACKS[0]);
+    });
+}

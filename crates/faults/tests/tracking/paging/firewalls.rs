@@ -175,3 +175,60 @@ fn but_no_loss_that_still_stands() {
         play.assert_pages(RACKS[0]);
     });
 }
+
+#[test]
+fn no_other_deny_stands_in_for_a_fence_that_is_lifted() {
+    let rule = |id: &str, priority: i64, matching: Value, action: &str| json!({"op": "set_filter", "id": id, "priority": priority, "match": matching, "action": action});
+    let mut egress = rule("private", 1, json!({"dst": "10.0.0.0/8"}), "deny");
+    (egress["stage"], egress["ports"]) = (json!("out"), json!(["h2"]));
+    for other in [rule("rest", -2, json!({}), "deny"), egress] {
+        let ours = rule("ours", -1, json!({"dst": "10.0.0.0/8"}), "permit");
+        Fabric::new().and("leaf1", ours).and("leaf1", other).play(|play| {
+            play.change("leaf1", [fence(RACKS[0])]);
+            play.withdraw_everywhere(RACKS[0]);
+            play.assert_silent();
+            play.change("leaf1", [unfilter("fence")]);
+            play.assert_pages(RACKS[0]);
+        });
+    }
+}
+
+#[test]
+fn routes_have_their_time_to_come_back_after_a_fence_is_lifted() {
+    Fabric::new().play(|play| {
+        play.change("leaf1", [fence(RACKS[0])]);
+        play.withdraw_everywhere(RACKS[0]);
+        play.assert_silent();
+        play.scene.world.submit("leaf1", vec![unfilter("fence")]);
+        play.scene.round();
+        assert_eq!(play.scene.leader.paged.len(), 0);
+        play.assert_pages(RACKS[0]);
+    });
+}
+
+#[test]
+fn sources_that_were_always_dropped_keep_no_mended_translation_critical() {
+    let fabric = (0..20).fold(Fabric::new().with_vip(), |fabric, it| {
+        let src = format!("{}.{}.3.{it}", 20 + it * 5, it * 7);
+        fabric.and(
+            "leaf2",
+            filter(&src, json!({"vrf": "default", "dst": VIP, "src": src}), "discard".into()),
+        )
+    });
+    fabric.play(|play| {
+        play.change("leaf1", port("h1", false));
+        play.assert_pages(VIP);
+        play.change("leaf1", port("h1", true));
+        assert_eq!(play.pages_for(VIP), [""; 0]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "10.1.1.0/24: {}")]
+fn known_issue_a_firewalled_rack_pages_if_the_other_leaves_withdraw_it_before_the_spines() {
+    firewalled().play(|play| {
+        let all = LEAVES[1..].iter().chain(&SPINES).chain(&LEAVES[..1]);
+        all.for_each(|it| _ = play.change(it, [unroute(RACKS[0])]));
+        play.assert_pages(RACKS[0]);
+    });
+}

@@ -374,3 +374,11 @@ fn but_only_warns_once_its_dead_end_is_gone_if_it_was_retired() {
         check(seed, false).unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "is silent")]
+fn known_issue_a_rewritten_address_pages_beside_a_firewalled_rack() {
+    for seed in [143, 273, 291, 471, 693, 737, 883] {
+        check(seed, true).unwrap();
+    }
+}

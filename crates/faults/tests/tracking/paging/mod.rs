@@ -8,6 +8,7 @@ mod claims;
 mod copies;
 mod deliveries;
 mod denies;
+mod drains;
 mod excuses;
 mod expects;
 mod fabric;

@@ -297,14 +297,23 @@ impl Facts {
             it.mistakes.extend(added.iter().filter(|_| !is_expected).cloned());
         }
         if is_expected {
-            let shut = BTreeSet::from_iter(step.ops().filter_map(|(switch, op)| match op {
-                Op::SetPort { port, up: false } if !port.starts_with('h') => {
-                    Some((switch, port.clone()))
-                }
+            let network = cuts[1].network();
+            let shut = Vec::from_iter(step.ops().filter_map(|(switch, op)| match op {
+                Op::SetPort { port, up: false } => Some((switch, port.clone())),
                 _ => None,
             }));
+            let peer =
+                |(switch, port): &(SwitchId, Name)| match network.switch(*switch).ports.get(port) {
+                    Some(Port::Link { peer, .. }) => Some(*peer),
+                    _ => None,
+                };
             for cause in &begun {
-                let own = shut.iter().filter(|_| cause.1.ends_with("has no live port"));
+                let at =
+                    cause.1.strip_suffix(" has no live port").and_then(|it| network.switch_id(it));
+                let at = at.filter(|&at| shut.iter().all(|it| it.0 != at || peer(it).is_some()));
+                let own = shut.iter().filter(|it| {
+                    peer(it).zip(at).is_some_and(|(peer, at)| at == peer || at == it.0)
+                });
                 self.shuts.insert(cause.clone(), own.cloned().collect());
             }
             let steps = BTreeSet::from_iter(

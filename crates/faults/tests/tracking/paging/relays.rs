@@ -42,6 +42,28 @@ fn unless_the_expect_leaves_that_vrf_out() {
 }
 
 #[test]
+fn nor_is_it_in_one_that_has_other_hosts_at_those_addresses() {
+    let dst = "10.1.2.0/24";
+    let fabric = Fabric::new()
+        .with_blue()
+        .and("leaf1", in_blue(route("10.9.0.0/16", json!({"lookup": "default"}))));
+    // The default VRF is a leak's target for these addresses, but not blue's.
+    let fabric = fabric.and("leaf3", route("10.8.0.0/16", json!({"set": {"dst": "10.1.2.7"}})));
+    let tunnelled =
+        LEAVES.iter().fold(fabric, |it, leaf| it.and(leaf, in_blue(tunnel("10.1.2.7/32"))));
+    tunnelled.play(|play| {
+        let null = [in_blue(route("10.1.2.7/32", "discard".into()))];
+        SPINES.iter().for_each(|it| _ = play.change(it, null.clone()));
+        play.change("leaf2", [in_blue(route(dst, "deny".into()))]);
+        LEAVES.iter().for_each(|it| _ = play.change(it, null.clone()));
+        play.assert_pages("10.1.2.7");
+        let ops = [unroute(dst), route("10.1.2.7/32", "discard".into())];
+        play.mean("leaf2", ops, expect(Kind::BlackHole, "0.0.0.0/0"));
+        play.assert_pages("10.1.2.7");
+    });
+}
+
+#[test]
 fn a_links_subnet_is_not_owed_in_a_vrf_that_leaks_to_it() {
     let (link, ends) = ("10.9.0.0/31", ["leaf1", "spine1"]);
     let local = json!({"op": "set_local", "id": "link", "dst": link, "link": true});

@@ -263,6 +263,17 @@ fn an_older_notification_does_not_overwrite_the_first_reading() {
 }
 
 #[test]
+fn a_subscription_that_is_given_up_is_closed() {
+    let older = route(RACK2, 0);
+    let fabric = Fabric::starting_with(|tor1| tor1.publish_after_first_reading(older));
+    eventually("the switch has been read again", || {
+        let changes = super::changes_after(&fabric.cluster, "tor1", 0);
+        (changes.iter().filter(|it| it["resync"] == true).count() > 1).then_some(())
+    });
+    eventually("only one is open", || (fabric.tor1.open_subscriptions() == 1).then_some(()));
+}
+
+#[test]
 fn nor_does_it_stay_in_place_of_the_second() {
     let older = route(RACK2, 0);
     let fabric = Fabric::starting_with(|tor1| {
