@@ -1,7 +1,7 @@
 //! Reads what was recorded for one switch.
 
 use hopcheck_ledger::{Error, Ledger, Placement};
-use hopcheck_model::{Change, Name, Op, Position, Seq, SwitchId};
+use hopcheck_model::{Change, Name, Op, Position, Scope, Seq, SwitchId, Targets};
 
 /// A switch's changes in `(after, last]`, unless they are too many, too large or no longer retained.
 pub fn changes_of(
@@ -56,4 +56,26 @@ pub fn claim_at(
     let name = |op: &Op| if let Op::DeleteUnmodelled { id } = op { Some(id.clone()) } else { None };
     let claim = change.filter(|it| it.is_an_agents_resync());
     Ok(claim.map(|it| (seq, it.ops.iter().rev().find_map(name))))
+}
+
+/// Whether a rewrite that stood when this change was placed gives packets an address in one of its routes.
+/// `None` if there are too many rules to tell at once.
+pub fn is_rewritten_into(ledger: &Ledger, change: &Change) -> Result<Option<bool>, Error> {
+    const MOST_RULES: usize = 2_000_000;
+    let Placement::Placed { position, .. } = ledger.find(change.switch, change.seq)? else {
+        return Ok(None);
+    };
+    let (mut addresses, mut count) = (Targets::default(), 0);
+    for rules in ledger.tables(&Scope::everything(), position)? {
+        let rules = rules?;
+        count += rules.len();
+        if count > MOST_RULES {
+            return Ok(None);
+        }
+        if !rules.others.is_empty() || rules.actions.iter().any(|it| it.rewrite().is_some()) {
+            let targets = rules.iter().flat_map(|(_, op)| op.targets()).map(|it| it.0);
+            addresses.extend(targets.filter(|it| it.dst.length() == it.dst.family().width()));
+        }
+    }
+    Ok(Some(change.ops.iter().filter_map(Op::route).any(|it| addresses.has_an_address_in(it.1))))
 }

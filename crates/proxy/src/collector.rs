@@ -22,6 +22,7 @@ use crate::record::{Record, UNREAD};
 const RESUBSCRIBE_AFTER: Duration = Duration::from_secs(1);
 const LEAST_PAUSE: Duration = Duration::from_millis(1);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+const MOST_WITHHELD: usize = 100_000;
 
 pub struct Collector {
     pub record: Arc<Record>,
@@ -36,12 +37,15 @@ type Change = (i64, Vec<Op>);
 /// What one subscription has told.
 struct Told {
     aft: Aft,
-    is_synced: bool,
-    /// The first reading's latest timestamp.
+    /// When the first reading ended, by both of this machine's clocks.
+    synced_at: Option<(Instant, i64)>,
+    /// That reading's latest timestamp.
     read_ns: i64,
-    /// A notification that is older than that counts as news, until another reading tells.
+    /// A notification that is older than that counts as news, if another reading confirms it.
     is_afresh: bool,
     unconfirmed: Unconfirmed,
+    /// The changes that have yet to be reported. They wait while any write is unconfirmed.
+    withheld: Vec<Change>,
     /// Some of the switch's states weren't reported, so the record needs a resync.
     has_gap: bool,
     held: Held,
@@ -77,8 +81,8 @@ impl Collector {
     /// a notification has come too late to be put in order.
     ///
     /// One that is older than the first reading may be outdated by it or not, depending on when the switch
-    /// stamps that. Another reading tells. A busy switch always has some, so then they count as news,
-    /// and a reading beside the subscription checks just those.
+    /// stamps that. Another reading tells. A busy switch always has some, so then a reading beside the
+    /// subscription checks just those, before they are reported.
     async fn subscribe(&self, is_afresh: bool) -> Result<(), Status> {
         let (record, delay) = (&self.record, self.config.gnmi_delay());
         let (vrfs, ports) = (self.config.vrfs.clone(), self.ports.clone());
@@ -87,10 +91,11 @@ impl Collector {
         let mut responses = self.open_for(&aft).await?;
         let mut told = Told {
             aft,
-            is_synced: false,
+            synced_at: None,
             read_ns: i64::MIN,
             is_afresh,
             unconfirmed: Unconfirmed::default(),
+            withheld: Vec::new(),
             has_gap: true,
             held: Held::default(),
             is_behind: false,
@@ -128,13 +133,14 @@ impl Collector {
                     (read_again_at, told.is_behind) = (Instant::now(), true);
                     listening_since = read_again_at;
                 }
-                match heard_until.filter(|_| !told.has_gap) {
-                    Some(until) if told.unconfirmed.is_empty() => {
+                let Some(until) = heard_until else { continue };
+                if told.unconfirmed.is_empty() {
+                    if !told.has_gap && told.withheld.is_empty() {
                         record.set_horizon(until - delay, told.held.earliest_us());
                     }
+                } else if until > read_again_at + 2 * delay {
                     // A change that explains the difference would have come, and been let go.
-                    Some(until) if until > read_again_at + 2 * delay => break,
-                    _ => {}
+                    break;
                 }
             }
             record.note_doubt();
@@ -176,20 +182,34 @@ impl Collector {
     async fn report(&self, told: &mut Told) -> Result<(), Status> {
         let (record, delay) = (&self.record, self.config.gnmi_delay());
         told.held.release(Instant::now(), delay);
+        self.report_withheld(told).await;
         while let Some(changes) = told.next_changes()? {
-            if !record.can_report() {
-                drop(record.settle().await);
-            }
-            told.has_gap |= record.needs_reading() || !record.can_report();
-            for (time_us, ops) in changes.iter().filter(|it| !told.has_gap && !it.1.is_empty()) {
-                record.report_at(*time_us, &told.aft.names.network, ops);
-            }
+            told.withheld.extend(changes.into_iter().filter(|it| !it.1.is_empty()));
+            self.report_withheld(told).await;
         }
+        told.distrust_future(delay);
         told.has_gap |= record.needs_reading();
-        if told.is_synced && told.has_gap {
+        if told.synced_at.is_some() && told.has_gap && told.unconfirmed.is_empty() {
             self.resync(told).await?;
         }
         Ok(())
+    }
+
+    async fn report_withheld(&self, told: &mut Told) {
+        let record = &self.record;
+        told.has_gap |= told.withheld.len() > MOST_WITHHELD;
+        if !told.has_gap && !told.unconfirmed.is_empty() {
+            return;
+        }
+        for (time_us, ops) in std::mem::take(&mut told.withheld) {
+            if !told.has_gap && !record.can_report() {
+                drop(record.settle().await);
+            }
+            told.has_gap |= record.needs_reading() || !record.can_report();
+            if !told.has_gap {
+                record.report_at(time_us, &told.aft.names.network, &ops);
+            }
+        }
     }
 
     async fn resync(&self, told: &mut Told) -> Result<(), Status> {
@@ -200,6 +220,9 @@ impl Collector {
         let Some(reading) = record.begin_reading() else { return Ok(()) };
         // It counts from now, so it has all that has come.
         told.apply_held()?;
+        if !told.unconfirmed.is_empty() {
+            return Ok(());
+        }
         told.aft.take_change();
         record.finish_reading(reading, &told.aft.names.network, told.aft.rules().iter(), false);
         told.has_gap = false;
@@ -221,17 +244,29 @@ fn is_about_a_path(refusal: &Status) -> bool {
 impl Told {
     /// Says whether it has come in time.
     fn handle(&mut self, response: SubscribeResponse, delay: Duration) -> Result<bool, Status> {
-        if response.sync_response && !std::mem::replace(&mut self.is_synced, true) {
-            self.held = Held::after((!self.is_afresh).then_some(self.read_ns));
+        if response.sync_response && self.synced_at.is_none() {
+            let now_ns = hopcheck_api::unix_us() * 1000;
+            self.synced_at = Some((Instant::now(), now_ns));
+            self.held = Held::after((!self.is_afresh).then_some(self.read_ns.min(now_ns)));
         }
         let Some(notification) = response.update else { return Ok(true) };
-        if !self.is_synced {
+        if self.synced_at.is_none() {
             self.read_ns = self.read_ns.max(notification.timestamp_ns);
             return self.apply(notification).map(|()| true);
         }
         let timestamp = Duration::from_nanos(notification.timestamp_ns.max(0) as u64);
         self.is_behind = SystemTime::UNIX_EPOCH + timestamp + delay < SystemTime::now();
         Ok(self.held.push(notification, Instant::now()))
+    }
+
+    /// A leaf of the first reading may be stamped in the future, if the switch's clock has been set back
+    /// since. That bears on nothing, once the notifications that were then on their way have been let go.
+    fn distrust_future(&mut self, delay: Duration) {
+        if let Some((at, now_ns)) = self.synced_at
+            && at.elapsed() > 2 * delay
+        {
+            self.read_ns = self.read_ns.min(now_ns);
+        }
     }
 
     /// The way to the switch's next state that can be put in order, with the times. A route counts from
@@ -266,11 +301,12 @@ impl Told {
     }
 
     fn apply(&mut self, notification: Notification) -> Result<(), Status> {
-        if self.is_synced && notification.timestamp_ns < self.read_ns {
+        if self.synced_at.is_some() && notification.timestamp_ns < self.read_ns {
             self.unconfirmed.handle_older(&notification);
         } else {
             self.unconfirmed.handle_newer(&notification);
         }
+        self.has_gap |= self.unconfirmed.take_replaced();
         self.has_gap |= self.aft.handle(notification).map_err(Status::unimplemented)?;
         Ok(())
     }

@@ -84,8 +84,8 @@ struct State {
     /// When the record was last complete, and the time of the last dated report.
     complete_at: Option<Instant>,
     reported_at: Option<Instant>,
-    /// From when the switch may have had tables that no report tells of, until the record is complete again.
-    missed_since: Option<Instant>,
+    /// The switch may have had tables that no report tells of, since the record was last complete.
+    has_missed: bool,
 }
 
 /// The switch had come no further than `seq` until this moment, or this timestamp if that is earlier.
@@ -158,7 +158,7 @@ impl State {
 
     fn make_progress(&mut self, now: Instant) {
         if self.is_complete(now) {
-            (self.complete_at, self.missed_since) = (Some(now), None);
+            (self.complete_at, self.has_missed) = (Some(now), false);
             let horizon = self.horizon.filter(|_| self.unmodelled.is_none());
             let (at, before_us) = (horizon.unwrap_or(now), horizon.and(self.unreported_us));
             self.progress = Some(Progress { at, before_us, seq: self.last_seq });
@@ -179,10 +179,6 @@ impl State {
 
     fn can_send(&self) -> bool {
         self.is_seq_checked && self.open_reports < MOST_UNANSWERED
-    }
-
-    fn note_missed(&mut self, since: Instant) {
-        self.missed_since = Some(self.missed_since.map_or(since, |it| it.min(since)));
     }
 
     fn note_outdated(&mut self) {
@@ -226,10 +222,9 @@ impl Record {
         self.update(State::note_outdated);
     }
 
-    /// From this time on, the switch may have had tables that no report will tell of. Call this while
-    /// the record isn't complete.
-    pub fn note_missed(&self, since: Instant) {
-        self.state.lock().note_missed(since);
+    /// The switch may have had tables that no report will tell of. Call this while the record isn't complete.
+    pub fn note_missed(&self) {
+        self.state.lock().has_missed = true;
     }
 
     pub fn is_outdated(&self) -> bool {
@@ -456,19 +451,14 @@ impl Record {
         state.abandoned_gated_at = None;
         // It may have been found outdated again during the reading.
         state.is_outdated = !state.is_seq_checked;
-        // A skipped number tells the cluster that the tables since the last progress report aren't known.
-        state.last_seq.0 += u64::from(state.horizon.is_some() || state.missed_since.is_some());
+        // A skipped number tells the cluster that the tables since the last progress report aren't known,
+        // and it calls the resync `unchecked`.
+        state.last_seq.0 += u64::from(state.horizon.is_some() || state.has_missed);
         let expected = std::mem::take(&mut state.expected);
         let expect = to_raw_value(&Vec::from_iter(expected.iter().map(|it| Json(network, it))));
         let expect = expect.as_deref().ok().filter(|_| !expected.is_empty());
         let line = Line { resync: true, expect, ..self.line(network, &ops, Note::Proxy("resync")) };
         self.send_report(state, line);
-        // A report that is dated before the untimed one ahead of it is called `unchecked`. An unmodelled
-        // rule would say the same, but its end would find the resync's expected faults anew.
-        if let Some(since) = state.missed_since {
-            let note = Note::Unchecked("the proxy didn't see every state of this switch");
-            self.send_at(state, since, self.line(network, &[], note));
-        }
     }
 
     /// A time would vouch for the tables until then, so there is none while they have long been unknown.
@@ -509,14 +499,14 @@ impl Record {
     fn send_part(self: &Arc<Self>, state: &mut State, line: Line) {
         (state.last_seq, state.open_reports) = (state.last_seq.next(), state.open_reports + 1);
         let (record, line) = (self.clone(), Line { seq: Some(state.last_seq), ..line });
-        let dated_at = line.time_us.and(state.reported_at);
+        let tells_of_a_state = line.time_us.is_some() || line.resync;
         self.cluster.send(false, line.encode(), move |verdict| {
             record.update(|state| {
                 state.open_reports -= 1;
                 state.is_seq_contested &= state.open_reports > 0;
                 if verdict.is_none_or(|it| it.result == Outcome::Refused) {
                     state.note_outdated();
-                    dated_at.into_iter().for_each(|it| state.note_missed(it));
+                    state.has_missed |= tells_of_a_state;
                 }
             });
         });

@@ -171,6 +171,10 @@ impl Switches {
         self.telemetry.lock().overtaken.push((number, told));
     }
 
+    pub fn readings(&self) -> usize {
+        self.telemetry.lock().readings
+    }
+
     pub fn open_subscriptions(&self) -> usize {
         self.telemetry.lock().subscribers.iter().filter(|it| !it.is_closed()).count()
     }

@@ -5,14 +5,19 @@
 
 use std::sync::Arc;
 
-use hopcheck_model::{Prefix, Step};
+use hopcheck_model::{Prefix, Step, Target};
 
 use super::Leader;
 
 impl Leader {
-    /// Whether a rewrite gives packets an address in this prefix.
+    /// Whether a rewrite has ever given packets an address in this prefix, unless a leak hides that.
     pub fn rewrites_into(&self, dst: Prefix) -> bool {
         self.targets.has_an_address_in(dst)
+    }
+
+    /// The same, if it does hide it.
+    pub fn may_rewrite_into(&self, dst: Prefix) -> bool {
+        self.targets.touches(Target { vrf: None, dst })
     }
 
     /// For a step that is being placed.

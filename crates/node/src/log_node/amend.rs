@@ -3,7 +3,7 @@
 use hopcheck_cluster::message::{EditFile, Reply, Undo, UndoTerms};
 use hopcheck_cluster::{EditOutcome, Leader, Order, Taken, changes_of, claim_at, reads};
 use hopcheck_ledger::Ledger;
-use hopcheck_model::{Seq, SwitchId};
+use hopcheck_model::{Change, Seq, SwitchId};
 use hopcheck_net::Format;
 
 use super::requests::{Serving, Stop};
@@ -74,16 +74,23 @@ pub async fn changes(
     if after.is_some() && serving.node.transport.releases().format() >= Format::SECOND {
         let ops = changes.iter().flatten().flat_map(|it| &it.ops);
         let routes: std::sync::Arc<[_]> = ops.filter_map(|op| Some(op.route()?.1)).collect();
-        let (awaited, rollbacks, is_rewritten_into) = (serving.leadership)
+        let (awaited, rollbacks, (mut is_rewritten_into, may_be)) = (serving.leadership)
             .until(move |it| {
                 let is_rewritten_into = routes.iter().any(|&dst| it.rewrites_into(dst));
+                let may_be = routes.iter().any(|&dst| it.may_rewrite_into(dst));
                 Some((
                     it.awaited_installs(switch)?,
                     it.pending_rollbacks(switch),
-                    is_rewritten_into,
+                    (is_rewritten_into, may_be),
                 ))
             })
             .await?;
+        // The leader's targets are merged, and never shrink. Only a proxy needs better, for its own batch.
+        if may_be && let Some(batch) = changes.iter().flatten().next().filter(|it| is_a_batch(it)) {
+            let batch = batch.clone();
+            let read = move |it: &Ledger| hopcheck_cluster::is_rewritten_into(it, &batch);
+            is_rewritten_into = serving.read(read).await?.unwrap_or(is_rewritten_into);
+        }
         if is_rewritten_into {
             serving.send(Reply::RewrittenInto).await?;
         }
@@ -95,6 +102,13 @@ pub async fn changes(
         }
     }
     serving.send(Reply::Changes { last, changes, claim }).await
+}
+
+/// Whether it looks like several routes that a proxy has gated.
+fn is_a_batch(change: &Change) -> bool {
+    change.time_us.is_none()
+        && change.ops.len() > 1
+        && change.meta.as_ref().is_some_and(|it| it.json().contains("\"controller\""))
 }
 
 fn find_switch(serving: &Serving<'_>, name: &str) -> Result<SwitchId, Stop> {

@@ -111,6 +111,9 @@ impl Recall {
         let is_marked = stamp.is_some_and(|it| it.is_lagging() || marks.contains(&it.timing));
         let resyncs = step.changes.iter().filter(|it| it.resync);
         let resyncs = Vec::from_iter(resyncs.filter(|it| is_marked || self.timeline.skips(it)));
+        if let Some(stamp) = stamp.filter(|_| position >= self.resume_from) {
+            self.cases.note_resyncs(position, step, stamp, &self.timeline);
+        }
         self.timeline.push(position, step, stamp);
         let Some(stamp) = stamp else { return };
         for &Change { switch, seq, .. } in resyncs {

@@ -2,8 +2,8 @@
 
 use hopcheck_model::{Change, Position, Seq, Step, SwitchId};
 
-use crate::Stamp;
 use crate::delta_list::{DeltaList, Split};
+use crate::{Stamp, Timing};
 
 /// One change. A step with none has one entry too.
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +73,19 @@ impl Timeline {
     /// Whether the change would skip numbers, if it came next.
     pub fn skips(&self, change: &Change) -> bool {
         change.seq > self.seqs.get(change.switch.index()).copied().unwrap_or_default().next()
+    }
+
+    /// The switches whose unreported states this step may stand for, if it came next. An untimed resync can't
+    /// mark that span itself, and a switch's first change has none before it.
+    pub fn resynced_past_states(&self, step: &Step, stamp: Stamp) -> Vec<SwitchId> {
+        let has_past = |it: &Change| self.seqs.get(it.switch.index()).is_some_and(|it| it.0 > 0);
+        let resyncs = step.changes.iter().filter(|it| it.may_skip() && it.time_us.is_none());
+        resyncs
+            .filter(|it| {
+                has_past(it) && (self.skips(it) || stamp.timing == Timing::UntimedAfterGap)
+            })
+            .map(|it| it.switch)
+            .collect()
     }
 
     /// Whatever is dated past this time was so by mistake, and goes just after the steps before it.

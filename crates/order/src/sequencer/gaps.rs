@@ -171,6 +171,10 @@ impl<T> Sequencer<T> {
             && let Some(until_us) = self.stamper.at_or_before(switch, seq)
             && let Some(known_us) = opened_us.or_else(|| self.covered_us(switch))
         {
+            // An untimed resync can be dated at its own source's last progress, and has skipped states all the same.
+            let is_skip = seq > placed.next() && placed > Seq(0);
+            let known_us =
+                if is_skip { known_us.min(until_us.saturating_sub(1)) } else { known_us };
             self.coverage.add_gap(Gap { switch, known_us, until_us });
         }
     }

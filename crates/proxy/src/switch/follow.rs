@@ -11,7 +11,6 @@ use tonic::{Code, Status};
 
 use super::staging::STAGED;
 use super::{PATIENCE, Switch, Turn, too_slow};
-use crate::config::{Mode, OnUnknown};
 use crate::grpc::{Method, decode, encode};
 use crate::mapping::TableKind;
 use crate::mirror::{EntryWrite, Mirror};
@@ -32,13 +31,13 @@ const PAUSES: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::f
 impl Switch {
     /// Call this before any write is taken.
     pub fn follow(self: Arc<Self>) -> impl Future<Output = ()> {
-        let (earlier_writes, started_at) = (self.record.lapse(), Instant::now());
+        let earlier_writes = self.record.lapse();
         async move {
             // This also keeps thousands of switches from being dialled at once.
             let is_first_proxy = self.record.settle().await.is_ok_and(|last| last == Seq(0));
-            // An earlier proxy may have died with writes that it had yet to report.
-            if !is_first_proxy && self.may_forward_ungated() {
-                self.record.note_missed(started_at.into());
+            // An earlier proxy may have died with writes that it had yet to report, whatever this one's mode.
+            if !is_first_proxy {
+                self.record.note_missed();
             }
             let outlast_earlier_writes = async {
                 if !is_first_proxy {
@@ -48,10 +47,6 @@ impl Switch {
             };
             tokio::join!(outlast_earlier_writes, self.watch_connection(), self.keep_reading());
         }
-    }
-
-    fn may_forward_ungated(&self) -> bool {
-        self.record.mode == Mode::Observe || self.shared.config.unknown == OnUnknown::Forward
     }
 
     async fn keep_reading(&self) {

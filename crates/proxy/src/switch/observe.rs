@@ -62,7 +62,7 @@ impl Turn<'_> {
         else {
             if !is_idle {
                 record.keep_expected(&caller.origin);
-                record.note_missed(sent_at);
+                record.note_missed();
             }
             return self.lose_track();
         };

@@ -3,10 +3,11 @@
 use std::thread::scope;
 
 use hopcheck_proxy::p4::UpdateKind::{Insert, Modify};
-use hopcheck_proxy::p4::{Atomicity, Exact};
-use serde_json::json;
+use hopcheck_proxy::p4::{Atomicity, Exact, TableEntry, UpdateKind};
+use serde_json::{Value, json};
 use tonic::Code;
 
+use super::lab::{Controller, Lab};
 use super::sai::route;
 use super::{ENFORCE, RACK2, SPINE1, TOR1, lab};
 use crate::harness::eventually;
@@ -40,28 +41,67 @@ fn routes_for_one_prefix_in_two_vrfs_do_not_commute() {
     assert_eq!(controller.write(TOR1, &[(Insert, main), (Insert, blue)]), Err(Code::Unimplemented));
 }
 
-/// spine1 translates one address into another, and sends the packet back.
-#[test]
-fn nor_do_routes_that_a_packet_meets_before_and_after_a_translation() {
+/// spine1 is changed by hand, and the controller's batches are `ROLLBACK_ON_ERROR`.
+fn lab_beside_spine1() -> (Lab, Controller) {
     let (mut lab, _) = lab("");
     (lab.proxy, lab.unproxied) = (None, Some("spine1"));
     lab.cluster.run("switch retire", &["spine1", "--reason=by hand"], "").exits(0);
     lab.start_proxy(&format!("{ENFORCE}\nlate_write_ms = 0\ndeadline_ms = 60_000"));
-    let nat =
-        json!({"op": "set_route", "dst": "10.9.0.1/32", "action": {"set": {"dst": "10.1.1.7"}}});
-    let nat = json!({"switch": "spine1", "ops": [nat]}).to_string();
+    let mut controller = lab.controller(11);
+    controller.atomicity = Atomicity::RollbackOnError;
+    (lab, controller)
+}
+
+fn install_on_spine1(lab: &Lab, op: Value) {
+    let change = json!({"switch": "spine1", "ops": [op]}).to_string();
     let passed = eventually("it has passed", || {
         lab.cluster
-            .run("submit", &["--if-safe", "-"], &nat)
+            .run("submit", &["--if-safe", "-"], &change)
             .json()
             .pop_if(|it| it["result"] == "safe" && it["seq"].is_u64())
     });
     lab.cluster.run("confirm", &["spine1", &passed["seq"].to_string()], "");
-    let mut controller = lab.controller(11);
-    controller.atomicity = Atomicity::RollbackOnError;
-    let both = [(Insert, route("10.9.0.1/32", "up1")), (Insert, route("10.1.1.7/32", "h"))];
+}
+
+fn translation() -> Value {
+    json!({"op": "set_route", "dst": "10.9.0.1/32", "action": {"set": {"dst": "10.1.1.7"}}})
+}
+
+fn before_and_after_translation() -> [(UpdateKind, TableEntry); 2] {
+    [(Insert, route("10.9.0.1/32", "up1")), (Insert, route("10.1.1.7/32", "h"))]
+}
+
+/// spine1 translates one address into another, and sends the packet back.
+#[test]
+fn nor_do_routes_that_a_packet_meets_before_and_after_a_translation() {
+    let (lab, controller) = lab_beside_spine1();
+    install_on_spine1(&lab, translation());
+    let both = before_and_after_translation();
     assert_eq!(controller.write(TOR1, &both), Err(Code::Unimplemented), "a packet meets both");
     let apart = [(Insert, route("10.1.1.8/32", "h")), (Insert, route("10.1.1.9/32", "h"))];
     assert_eq!(controller.codes(TOR1, &apart), [Code::Ok; 2]);
     assert!(!lab.cluster.run("show", &["tor1"], "").stdout.contains("10.1.1.7"));
+}
+
+#[test]
+fn nor_if_that_address_is_leaked_into_its_vrf_too() {
+    let (lab, controller) = lab_beside_spine1();
+    let edit = json!({"edits": [{"op": "add_vrf", "vrf": "blue"}]});
+    lab.cluster.run("edit", &["-"], &edit.to_string()).exits(0);
+    let action = json!({"set": {"vrf": "default"}});
+    let leak = json!({"op": "set_route", "vrf": "blue", "dst": "10.1.1.0/24", "action": action});
+    install_on_spine1(&lab, leak);
+    let apart = [(Insert, route("10.1.1.8/32", "h")), (Insert, route("10.1.1.9/32", "h"))];
+    assert_eq!(controller.codes(TOR1, &apart), [Code::Ok; 2]);
+    install_on_spine1(&lab, translation());
+    assert_eq!(controller.write(TOR1, &before_and_after_translation()), Err(Code::Unimplemented));
+}
+
+#[test]
+fn a_translation_that_has_been_deleted_refuses_no_batch() {
+    let (lab, controller) = lab_beside_spine1();
+    install_on_spine1(&lab, translation());
+    install_on_spine1(&lab, json!({"op": "delete_route", "dst": "10.9.0.1/32"}));
+    let two = [(Insert, route("10.1.1.7/32", "h")), (Insert, route("10.1.1.9/32", "h"))];
+    assert_eq!(controller.codes(TOR1, &two), [Code::Ok; 2]);
 }

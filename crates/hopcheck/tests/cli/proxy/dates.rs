@@ -117,6 +117,32 @@ fn the_time_that_a_resync_stands_for_is_unchecked() {
     }
 }
 
+/// The cluster is up as the new proxy starts, so its resync comes at once.
+#[test]
+fn so_is_that_of_the_writes_which_a_proxy_has_taken_to_its_grave() {
+    for mode in ["observe", "enforce"] {
+        let (mut lab, controller) = lab("late_write_ms = 0");
+        lab.await_trust();
+        let before = lab.cluster.run("cut", &[], "").json()[0]["seqs"]["spine1"].as_u64();
+        lab.pause_gateways();
+        for port in ["t1", "t2"] {
+            assert_eq!(controller.codes(SPINE1, &[(Modify, route(RACK2, port))]), [Code::Ok]);
+        }
+        lab.proxy = None;
+        ["gateway1", "gateway2"].iter().for_each(|it| lab.cluster.signal(it, Signal::SIGCONT));
+        eventually("it is missed", || (lab.blind_spots().len() == 4).then_some(()));
+        lab.start_proxy(&format!("late_write_ms = 0\nmode = '{mode}'"));
+        let resync = eventually("it has resynced", || {
+            let changes = super::changes_after(&lab.cluster, "spine1", before?);
+            changes.into_iter().find(|it| it["resync"] == true)?["seq"].as_u64()
+        });
+        eventually("watch says so", || {
+            let is_it = |it: &Value| it["switch"] == "spine1" && it["seq"] == resync;
+            watched(&lab).into_iter().find(|it| is_it(it) && it["unchecked"] == true)
+        });
+    }
+}
+
 /// A third switch is slow to answer, so the observed write's report waits for its turn.
 #[test]
 fn an_enforced_write_is_judged_with_the_observed_writes_before_it() {

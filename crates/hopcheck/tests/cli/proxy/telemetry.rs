@@ -90,6 +90,14 @@ impl Fabric {
         self.cluster.run("history", &[], "").json().into_iter().rev().collect()
     }
 
+    /// All of tor1's changes, once it has been subscribed to afresh twice.
+    fn until_third_resync(&self) -> Vec<Value> {
+        eventually("the switch has been read again", || {
+            let changes = super::changes_after(&self.cluster, "tor1", 0);
+            (changes.iter().filter(|it| it["resync"] == true).count() > 2).then_some(changes)
+        })
+    }
+
     fn verdicts(&self, count: usize) -> Vec<String> {
         self.changes(count)[2..].iter().map(brief).collect()
     }
@@ -118,6 +126,12 @@ fn skipped_states_leave_a_gap_and_a_switch_is_blind_while_silent_and_unmodelled_
     coalesced.updates[0].duplicates = 1;
     fabric.tor1.publish(coalesced);
     assert_eq!(fabric.verdicts(3), ["tor1 4 safe"]);
+    let unchecked = eventually("watch says that they were skipped", || {
+        let all = fabric.cluster.run("watch", &["--from=0", "--until=3"], "").json();
+        Some(Vec::from_iter(all.into_iter().filter(|it| it["unchecked"] == true)))
+            .filter(|all| all.iter().any(|it| it["seq"] == 4))
+    });
+    assert!(unchecked.iter().all(|it| it["switch"] == "tor1" && it["seq"] == 4), "{unchecked:?}");
 
     let _silence = fabric.tor1.stall_reads();
     eventually("only it is blind", || {
@@ -279,12 +293,42 @@ fn nor_does_it_stay_in_place_of_the_second() {
     let fabric = Fabric::starting_with(|tor1| {
         (1..=2).for_each(|number| tor1.publish_after_reading(number, older.clone()));
     });
-    eventually("it has been taken for news, and the switch read again", || {
-        let changes = super::changes_after(&fabric.cluster, "tor1", 0).into_iter();
-        changes.skip_while(|it| it["meta"]["proxy"] != "gNMI").find(|it| it["resync"] == true)
-    });
+    let changes = fabric.until_third_resync();
+    assert!(changes.iter().all(|it| it["resync"] == true), "it was never news: {changes:?}");
     let flags = ["--from", "tor1", "--dst", "10.1.2.9"];
     assert!(fabric.cluster.run("trace", &flags, "").stdout.contains("spine2"));
+}
+
+#[test]
+fn a_newer_leaf_does_not_excuse_an_older_deletion_of_its_entry() {
+    let older = Notification { updates: Vec::new(), ..route(RACK2, 0) };
+    let entry = format!("{AFTS}/ipv4-unicast/ipv4-entry[prefix={RACK2}]");
+    let fabric = Fabric::starting_with(|tor1| {
+        (1..=2).for_each(|number| tor1.publish_after_reading(number, older.clone()));
+        let leaf = Notification::of(&entry, &[("state/origin-protocol", "BGP")]);
+        tor1.publish_after_reading(2, Notification { atomic: false, ..leaf });
+    });
+    let changes = fabric.until_third_resync();
+    assert!(changes.iter().all(|it| it["resync"] == true), "it was never news: {changes:?}");
+    let flags = ["--from", "tor1", "--dst", "10.1.2.9"];
+    assert!(fabric.cluster.run("trace", &flags, "").exits(0).stdout.contains("spine2"));
+}
+
+#[test]
+fn a_timestamp_in_the_future_does_not_have_each_change_checked_by_a_reading() {
+    let up = Notification::of_port("h", true);
+    let fabric = Fabric::starting_with(|tor1| tor1.publish(after(&up, 3_600_000, up.clone())));
+    let readings_for = |host: usize| {
+        let (dst, before) = (format!("10.1.1.{host}/32"), fabric.tor1.readings());
+        fabric.tor1.publish(route(&dst, 2));
+        eventually("it is recorded", || {
+            fabric.cluster.run("show", &["tor1"], "").stdout.contains(&dst).then_some(())
+        });
+        fabric.tor1.readings() - before
+    };
+    // Each takes `gnmi_delay_ms`. Those just after the first reading may be older than it.
+    let readings = Vec::from_iter((1..=5).map(readings_for));
+    assert_eq!(readings[3..], [0, 0], "{readings:?}");
 }
 
 #[test]

@@ -21,23 +21,32 @@ impl Reviewer {
         origin: Position,
         sequencer: &Sequencer<T>,
     ) {
-        self.crowded += steps.len() as u64;
-        for (index, others) in unchecked_lines(steps) {
-            let content = Content::Unchecked { others };
-            self.drafts.push_back(Draft::at(sequencer.position(), steps[index], origin, content));
-        }
+        self.call_unchecked(steps, origin, sequencer.position());
         steps.iter().for_each(|&position| self.audit(position, origin, sequencer));
     }
 
+    fn call_unchecked(&mut self, steps: &[Position], origin: Position, through: Position) {
+        self.crowded += steps.len() as u64;
+        for (index, others) in unchecked_lines(steps) {
+            let content = Content::Unchecked { others };
+            self.drafts.push_back(Draft::at(through, steps[index], origin, content));
+        }
+    }
+
     /// Gives up the reports that count only from so long after their time that a fault may be missed.
+    /// A resync in their place needs no audit, since its verdict is about all that they have left.
     pub(super) fn give_up_redated<T>(&mut self, sequencer: &Sequencer<T>, unruled: Position) {
-        let mut steps = Vec::new();
+        let (mut steps, mut resyncs) = (Vec::new(), Vec::new());
         while let Some(it) = self.cases.redated.pop_front_if(|it| it.position < unruled) {
-            if it.by_us > 2 * self.settings.near_us()
+            if it.by_us.is_none_or(|it| it > 2 * self.settings.near_us())
                 && sequencer.has_gap_until(it.switch, it.at_us)
             {
-                steps.push(it.position);
+                if it.by_us.is_some() { &mut steps } else { &mut resyncs }.push(it.position);
             }
+        }
+        resyncs.dedup();
+        if let Some(&first) = resyncs.first() {
+            self.call_unchecked(&resyncs, first, sequencer.position());
         }
         steps.dedup();
         if let Some(&first) = steps.first() {
