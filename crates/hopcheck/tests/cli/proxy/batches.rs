@@ -88,7 +88,7 @@ fn nor_if_that_address_is_leaked_into_its_vrf_too() {
     let (lab, controller) = lab_beside_spine1();
     let edit = json!({"edits": [{"op": "add_vrf", "vrf": "blue"}]});
     lab.cluster.run("edit", &["-"], &edit.to_string()).exits(0);
-    let action = json!({"set": {"vrf": "default"}});
+    let action = json!({"lookup": "default"});
     let leak = json!({"op": "set_route", "vrf": "blue", "dst": "10.1.1.0/24", "action": action});
     install_on_spine1(&lab, leak);
     let apart = [(Insert, route("10.1.1.8/32", "h")), (Insert, route("10.1.1.9/32", "h"))];
