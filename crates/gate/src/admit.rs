@@ -103,6 +103,9 @@ impl<T: Clone> Gate<T> {
                 self.place(vec![(candidate, None)], view);
                 self.rounds.settle(view.last().next());
             }
+            Ok(()) if candidate.asked.awaits_turns(view) => {
+                self.queue.wait_for(Awaited::Turns, candidate);
+            }
             Ok(()) if self.port_checks.must_wait(&candidate, &choice.ahead, view) => {
                 return Some(candidate);
             }

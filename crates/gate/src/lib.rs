@@ -71,7 +71,7 @@ pub use blobs::{Blob, Blobs};
 pub use gate::{Gate, attempt_of_step};
 pub use hopcheck_order::FORGOTTEN;
 pub use installs::{
-    InheritedInstalls, InstallOutput, InstallTable, Installs, TimedReport, Uninstalled,
+    InheritedInstalls, InstallOutput, InstallTable, Installs, ReportSort, TimedReport, Uninstalled,
     UninstalledChange,
 };
 pub use interface::{Action, Answered, Asker, EditId, Pace, TrialId, View};

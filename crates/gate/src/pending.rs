@@ -390,7 +390,7 @@ impl Pending {
         // A report that is held up would get a later `seq`, and with it a later date than its own.
         let is_held_up = view.now_us < asked.wall_us + PATIENCE_US / 2
             && sequencer.reports_progress(switch)
-            && sequencer.lags_untimed_steps(switch);
+            && sequencer.lags_gated_steps(switch);
         if is_held_up || self.is_busy(switch, view) {
             return Some(Cause::Busy);
         }

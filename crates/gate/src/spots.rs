@@ -23,7 +23,7 @@ const MOST_SURPRISES: u32 = 2;
 /// When a question was asked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Moment {
-    /// By the cluster's time.
+    /// By the cluster's time, and after every report that had come.
     pub(crate) time_us: u64,
     /// By the leader's.
     pub(crate) wall_us: u64,
@@ -31,7 +31,12 @@ pub struct Moment {
 
 impl Moment {
     pub fn new<T>(sequencer: &Sequencer<T>, now_us: u64) -> Self {
-        Self { time_us: sequencer.present_us().max(1), wall_us: now_us }
+        Self { time_us: sequencer.after_reports_us(), wall_us: now_us }
+    }
+
+    /// Whether a report from before the question has come, and is in no cut yet.
+    pub(crate) fn awaits_turns<T>(&self, view: &View<T>) -> bool {
+        view.sequencer.awaits_turns_before(self.time_us)
     }
 
     pub(crate) fn of<T>(view: &View<T>) -> Self {

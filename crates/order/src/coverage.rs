@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use hopcheck_model::{Change, Seq, SwitchId};
+use hopcheck_model::{Change, KeyRange, Scope, Seq, SwitchId};
 use serde::{Deserialize, Serialize};
 
 use crate::Stamp;
@@ -17,6 +17,8 @@ use crate::review::Gap;
 const PAGE: u32 = 128;
 /// The end of a gap that a refused report has left, until its switch has made up for that.
 const OPEN: u64 = u64::MAX;
+/// Past this many ranges, a switch's refused reports count as being for all destinations.
+pub(crate) const MOST_RANGES: usize = 256;
 
 /// How far each source had got, with all its changes up to then in the log. This is a stored format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,12 +37,13 @@ impl Reached {
     }
 }
 
-/// This is a stored format. Earlier releases wrote, and read, only its first field.
+/// This is a stored format. Earlier releases wrote, and read, only its first field, or the first three.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GapPage {
     pub gaps: Vec<Gap>,
     pub silences: Vec<Gap>,
     pub undos: Vec<(SwitchId, Seq)>,
+    pub owed: Vec<(SwitchId, Scope)>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -51,6 +54,8 @@ pub struct Coverage {
     gaps: BTreeMap<SwitchId, Vec<Gap>>,
     /// The time of the switch's first refused report that it has yet to make up for.
     refused_us: BTreeMap<SwitchId, u64>,
+    /// The destinations of those reports, as far as they could be read.
+    owed: BTreeMap<SwitchId, Scope>,
     /// From the source's last report until it was vouched for or retired. It may yet tell of that time.
     silences: BTreeMap<SwitchId, Gap>,
     /// The first undo that has taken a `seq` which the switch's source may be using too.
@@ -71,6 +76,7 @@ impl Coverage {
     pub fn insert_gaps(&mut self, page: &GapPage) {
         self.silences.extend(page.silences.iter().map(|&it| (it.switch, it)));
         self.undos.extend(page.undos.iter().copied());
+        self.owed.extend(page.owed.iter().cloned());
         for &gap in &page.gaps {
             match gap.until_us {
                 OPEN => _ = self.refused_us.insert(gap.switch, gap.known_us),
@@ -86,8 +92,9 @@ impl Coverage {
         let open = open.map(|(&switch, &known_us)| Gap { switch, known_us, until_us: OPEN });
         let silences = self.silences.range(switches.clone()).map(|it| *it.1).collect();
         let undos = self.undos.range(switches.clone()).map(|it| (*it.0, *it.1)).collect();
+        let owed = self.owed.range(switches.clone()).map(|it| (*it.0, it.1.clone())).collect();
         let closed = self.gaps.range(switches).flat_map(|it| it.1).copied();
-        Some((page as usize, GapPage { gaps: closed.chain(open).collect(), silences, undos }))
+        Some((page as usize, GapPage { gaps: closed.chain(open).collect(), silences, undos, owed }))
     }
 
     pub(crate) fn reached_us(&self, switch: SwitchId) -> u64 {
@@ -188,8 +195,29 @@ impl Coverage {
         }
     }
 
-    pub(crate) fn end_refusal(&mut self, switch: SwitchId) {
-        self.refused_us.remove(&switch);
+    pub(crate) fn owed(&self, switch: SwitchId) -> Option<&Scope> {
+        self.owed.get(&switch)
+    }
+
+    /// Does nothing unless the switch owes a timed report.
+    pub(crate) fn add_owed(&mut self, switch: SwitchId, ranges: impl Iterator<Item = KeyRange>) {
+        let known = self.owed(switch).map_or(&[][..], Scope::ranges);
+        let mut scope = Scope::from_iter(known.iter().copied().chain(ranges));
+        if scope.ranges().len() > MOST_RANGES {
+            scope = Scope::everything();
+        }
+        if scope.ranges() != known && self.refused_us.contains_key(&switch) {
+            self.owed.insert(switch, scope);
+            self.unstored_pages.insert(switch.0 / PAGE);
+        }
+    }
+
+    /// `next_us` is the time of the next refused report that the switch still owes.
+    pub(crate) fn end_refusal(&mut self, switch: SwitchId, next_us: Option<u64>) {
+        match next_us {
+            Some(time_us) => _ = self.refused_us.insert(switch, time_us),
+            None => _ = (self.refused_us.remove(&switch), self.owed.remove(&switch)),
+        }
         self.unstored_pages.insert(switch.0 / PAGE);
     }
 }

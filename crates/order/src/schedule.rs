@@ -138,6 +138,11 @@ impl<T> Schedule<T> {
         self.peek().map(|it| it.turn.at_us)
     }
 
+    /// The same, with those that have been put aside.
+    pub fn first_at_us(&self) -> Option<u64> {
+        self.parked.first().map(|it| it.turn.at_us).into_iter().chain(self.next_at_us()).min()
+    }
+
     /// The next change, with the tags of its copies.
     pub fn pop(&mut self) -> Option<(Scheduled<T>, Vec<T>)> {
         let next = self.take_from_bucket()?;

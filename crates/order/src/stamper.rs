@@ -160,21 +160,15 @@ impl Stamper {
         Some(Stamp { at_us, behind_us, timing, unchecked: age_us > self.settings.rewind_us })
     }
 
-    /// An untimed step goes at `placed_until_us`, unless that lags the clock by more than a source may.
-    pub fn untimed_at_us(&self, placed_until_us: u64, sources: &Sources) -> u64 {
-        // Sources that have all fallen silent or behind stop the watermark, but not the time.
-        let lag_us = if sources.count() > 0 { self.settings.patience_us() } else { 0 };
-        self.frontier_us.max(placed_until_us).max(sources.clock.present_us().saturating_sub(lag_us))
-    }
-
+    /// An untimed step goes at `time_us`, or after the steps so far.
     pub fn stamp_untimed(
         &mut self,
         changes: impl IntoIterator<Item = (SwitchId, Seq)>,
-        placed_until_us: u64,
+        time_us: u64,
         sources: &Sources,
     ) -> Option<Stamp> {
         self.begin_step(sources)?;
-        let at_us = self.untimed_at_us(placed_until_us, sources);
+        let at_us = self.frontier_us.max(time_us);
         (self.untimed_us, self.frontier_us) = (at_us, at_us);
         changes.into_iter().for_each(|(switch, seq)| self.remember(switch, seq, at_us));
         Some(Stamp { at_us, behind_us: 0, timing: Timing::Untimed, unchecked: false })

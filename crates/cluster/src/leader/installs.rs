@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_gate::{Gate, InstallOutput, TimedReport, Uninstalled};
+use hopcheck_gate::{Gate, InstallOutput, ReportSort, TimedReport, Uninstalled};
 use hopcheck_ledger::{Entry, Placed};
 use hopcheck_model::{Footprint, Notice, Position, Seq, SwitchId};
 use hopcheck_order::review::unchecked_lines;
@@ -30,17 +30,17 @@ impl Leader {
         narrowed: Option<Footprint>,
         is_gated: bool,
     ) {
-        if let Some(stamp) = placed.stamp.filter(|it| !is_gated && !it.unchecked)
-            && let Some(report) = TimedReport::of(placed.position, &placed.step)
-        {
-            let footprint = || narrowed.clone().unwrap_or_else(|| placed.step.footprint());
-            let at_us = self.installed_by_us(stamp);
-            let Gate { installs, pending, .. } = &mut self.gating.gate;
-            installs.handle_timed(TimedReport { at_us, ..report }, footprint, pending);
-        }
-        let step = (placed.position, placed.step.clone());
-        let blobs = self.with_gate(|gate, view| {
-            gate.installs.handle_placed(step, narrowed, is_gated, &gate.pending, view)
+        let stamp = placed.stamp.filter(|it| !is_gated && !it.unchecked);
+        let blobs = self.with_gate(|Gate { installs, pending, .. }, view| {
+            let step = (placed.position, placed.step.clone());
+            let blobs = installs.handle_placed(step, narrowed.clone(), is_gated, pending, view);
+            if let Some(Stamp { at_us, .. }) = stamp
+                && let Some(report) = TimedReport::of(placed.position, &placed.step)
+            {
+                let footprint = || narrowed.unwrap_or_else(|| placed.step.footprint());
+                installs.handle_timed(TimedReport { at_us, ..report }, footprint, pending, view);
+            }
+            blobs
         });
         for blob in blobs {
             self.propose(entry_of(blob).encode(), Proposed::Other);
@@ -76,15 +76,12 @@ impl Leader {
         footprint: impl FnOnce() -> Footprint,
     ) {
         if let Some(stamp) = stamp.filter(|it| it.timing != Timing::Gated && !it.unchecked) {
-            let at_us = self.installed_by_us(stamp);
-            let Gate { installs, pending, .. } = &mut self.gating.gate;
-            installs.handle_timed(TimedReport { position, switch, seq, at_us }, footprint, pending);
+            let (at_us, sort) = (stamp.at_us, ReportSort::Install);
+            let report = TimedReport { position, switch, seq, at_us, sort };
+            self.with_gate(|Gate { installs, pending, .. }, view| {
+                installs.handle_timed(report, footprint, pending, view)
+            });
         }
-    }
-
-    /// An untimed stamp is early, and so may be from before a change that is ahead of it in the log.
-    fn installed_by_us(&self, stamp: Stamp) -> u64 {
-        if stamp.is_timed() { stamp.at_us } else { self.sequencer.present_us() }
     }
 
     /// As [`Installs::retractions`](hopcheck_gate::Installs::retractions).

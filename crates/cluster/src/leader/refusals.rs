@@ -75,6 +75,7 @@ impl Leader {
     /// Refuses a report, which its switch then owes.
     pub(super) fn refuse_report(&mut self, tag: Tag, change: &Change, why: impl ToString) {
         self.note_refused(change.switch, RefusedReport::of(change));
+        self.sequencer.handle_owed(change);
         self.answer_once_logged(tag, Verdict::refused(None, Some(change.seq), why));
     }
 

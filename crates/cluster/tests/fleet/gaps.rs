@@ -332,6 +332,35 @@ fn an_alarm_is_not_firm_for_the_very_packets_of_a_timed_report_that_clashed() {
 }
 
 #[test]
+fn nor_under_the_next_leader_or_if_it_clashed_with_one_that_had_no_verdict_yet() {
+    for is_prompt in [false, true] {
+        let mut scene = Scene::new();
+        let first = scene.dated(0, 1, "right");
+        match is_prompt {
+            true => scene.world.submit(first),
+            false => _ = scene.report(first),
+        }
+        scene.report(scene.dated(0, 1, "host"));
+        scene.fail_over_if(!is_prompt);
+        let ticket = scene.report(scene.dated(1, 1, "left"));
+        assert_eq!(scene.world.verdict(ticket).result, Outcome::Unknown, "{is_prompt}");
+        scene.report(scene.resync(2));
+        scene.report(scene.dated(1, 2, "right"));
+        let ticket = scene.report(scene.dated(1, 3, "left"));
+        assert_eq!(scene.world.verdict(ticket).result, Outcome::Unsafe, "{is_prompt}");
+    }
+}
+
+#[test]
+#[should_panic = "a firm phantom"]
+fn known_issue_nor_for_those_of_one_that_could_not_be_read() {
+    let mut scene = Scene::new();
+    scene.garble(&scene.dated(0, 1, "host"));
+    let ticket = scene.report(scene.dated(1, 1, "left"));
+    assert!(scene.world.verdict(ticket).result != Outcome::Unsafe, "a firm phantom");
+}
+
+#[test]
 fn a_retired_sources_sign_off_fills_no_silence_while_a_report_that_it_counts_is_missing() {
     let mut scene = Scene::new();
     let change = scene.unreported(0, 1, "host");

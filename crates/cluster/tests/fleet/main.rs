@@ -35,6 +35,7 @@ mod steps;
 mod strain;
 mod undo;
 mod unseen_holds;
+mod untimed;
 mod waivers;
 mod world;
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_cluster::message::{GateMode, InstallAnswer, ToLeader, Undo};
-use hopcheck_model::{Change, Outcome, Position, Reason, Seq, SwitchId};
+use hopcheck_cluster::message::{GateMode, InstallAnswer, InstallStage, ToLeader, Undo};
+use hopcheck_model::{Change, Op, Outcome, Position, Reason, Seq, SwitchId};
 use hopcheck_order::Progress;
 use rand::Rng;
 
@@ -447,19 +447,98 @@ fn so_it_is_once_however_late_either_is_heard_of() {
 }
 
 #[test]
-fn so_is_one_that_was_waiting_for_its_turn_when_the_gate_passed_that_change() {
+fn so_is_one_that_was_on_its_way_when_the_gate_passed_that_change() {
     let mut lab = Lab::new();
     lab.lag_us = 40_000;
     lab.ticks(SECOND);
     let report = lab.report(lab.world.change("s2", r#""seq": 1,"#, &[&out_of(A, "host")]));
+    let mut on_its_way = std::mem::take(&mut lab.world.waiting);
     lab.s2_says.last_seq = Seq(1);
     lab.ticks(SECOND / 100);
-    assert!(lab.gates("s1", &out_of(A, "host")));
+    let gated = lab.world.gate("s1", "", &[&out_of(A, "host")]);
+    while lab.world.leader.last_placed() < Position(2) {
+        lab.ticks(1);
+    }
+    lab.world.waiting.append(&mut on_its_way);
+    assert!(lab.passes(gated));
     lab.says.last_seq = Seq(2);
     lab.ticks(SECOND);
     assert_eq!(lab.world.verdict(report).position, Some(lab.world.leader.last_placed()));
     let notices = lab.world.ledger.notices(Position(1), 0, 9).unwrap().into_iter();
     assert_eq!(notices.filter(|it| it.notice.switch == "s2" && it.notice.unchecked).count(), 1);
+}
+
+#[test]
+fn so_is_an_untimed_resync_or_a_rollback_that_nobody_waits_for() {
+    let cases = [("resync", 1), ("rollback", 1), ("awaited", 0)];
+    for (case, count, fails_over) in
+        cases.into_iter().flat_map(|it| [false, true].map(|fails_over| (it.0, it.1, fails_over)))
+    {
+        let mut lab = Lab::new();
+        lab.report(lab.world.change("s2", r#""seq": 1,"#, &[&forked(A)]));
+        lab.s2_says.last_seq = Seq(1);
+        lab.ticks(SECOND);
+        assert!(lab.gates("s1", &out_of(A, "host")));
+        lab.says.last_seq = Seq(2);
+        lab.stalled_at_us = fails_over.then_some(lab.world.leader.now_us());
+        let inverse = format!(r#"{{"op": "delete_route", "dst": "{A}"}}"#);
+        let mut change = lab.world.change("s2", r#""seq": 2, "meta": {"undoes": 1},"#, &[&inverse]);
+        if case == "resync" {
+            let ops = [vec![Op::Clear], crate::ring::Ring::new(0).base.swap_remove(2).ops].concat();
+            change = Change { resync: true, meta: None, ops, ..change };
+        }
+        lab.world.submit(change);
+        lab.s2_says.last_seq = Seq(2);
+        lab.ticks(SECOND);
+        if case == "awaited" {
+            lab.world.ask_about_install("s2", Seq(2), InstallStage::Waiting);
+        }
+        lab.ticks(SECOND);
+        fails_over.then(|| lab.world.replace_leader_after(0));
+        lab.stalled_at_us = None;
+        lab.ticks(7 * SECOND);
+        let notices = lab.world.ledger.notices(Position(1), 0, 9).unwrap().into_iter();
+        let told = notices.filter(|it| it.notice.switch == "s2" && it.notice.unchecked);
+        assert_eq!(told.count(), count, "{case}, {fails_over}");
+    }
+}
+
+/// The agent's confirmation doesn't say when the router installed the change.
+#[test]
+#[should_panic = "no line"]
+fn known_issue_so_is_one_that_came_just_before_a_stalled_agents_confirmation() {
+    let mut lab = Lab::new();
+    assert!(lab.gates("s1", &out_of(A, "host")));
+    lab.says.last_seq = Seq(2);
+    lab.stalled_at_us = Some(lab.world.leader.now_us());
+    lab.report(lab.world.change("s2", r#""seq": 1,"#, &[&forked(A)]));
+    lab.s2_says.last_seq = Seq(1);
+    lab.ticks(8);
+    lab.stalled_at_us = None;
+    lab.confirm(2);
+    lab.ticks(SECOND);
+    let notices = lab.world.ledger.notices(Position(1), 0, 9).unwrap();
+    assert!(notices.iter().any(|it| it.notice.unchecked), "no line");
+}
+
+/// A new leader knows nothing of the changes that have ended.
+#[test]
+#[should_panic = "no line"]
+fn known_issue_or_whose_verdict_is_stored_only_after_that_and_a_failover() {
+    let mut lab = Lab::new();
+    assert!(lab.gates("s1", &out_of(A, "host")));
+    lab.says.last_seq = Seq(2);
+    lab.world.pause_verifiers(true);
+    lab.report(lab.world.change("s2", r#""seq": 1,"#, &[&forked(A)]));
+    lab.s2_says.last_seq = Seq(1);
+    lab.ticks(SECOND / 2);
+    lab.confirm(2);
+    lab.ticks(SECOND / 2);
+    lab.world.replace_leader_after(0);
+    lab.world.pause_verifiers(false);
+    lab.ticks(7 * SECOND);
+    let notices = lab.world.ledger.notices(Position(1), 0, 9).unwrap();
+    assert!(notices.iter().any(|it| it.notice.unchecked), "no line");
 }
 
 #[test]

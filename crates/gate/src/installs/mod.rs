@@ -30,7 +30,7 @@ use smallvec::SmallVec;
 
 use self::overlaps::ChangeId;
 use self::overtaking::Overtaking;
-pub use self::overtaking::TimedReport;
+pub use self::overtaking::{ReportSort, TimedReport};
 use self::steps::{StepKind, untimed_inverses};
 use self::stored::Checkpoint;
 pub use self::stored::InheritedInstalls;
@@ -297,6 +297,7 @@ impl<T> Installs<T> {
                     (InstallStage::Waiting, Some(id)) => {
                         self.waiting.entry(id).or_default().push(asker);
                         self.table.wait_for(id);
+                        self.overtaking.handle_wait(id.position);
                     }
                     (InstallStage::Waiting, None) => {
                         self.answers.push((asker, InstallAnswer::NotPending));

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use foldhash::HashMap;
-use hopcheck_model::{Footprint, Op, Position, Seq, Step, SwitchId, UndoNote, Written};
+use hopcheck_model::{Change, Footprint, Op, Position, Seq, Step, SwitchId, UndoNote, Written};
 use hopcheck_order::Progress;
 use smallvec::SmallVec;
 
@@ -36,6 +36,16 @@ pub struct TimedReport {
     pub switch: SwitchId,
     pub seq: Seq,
     pub at_us: u64,
+    pub sort: ReportSort,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReportSort {
+    Install,
+    /// These two have no time. On a switch with an agent, it is the agent that tells of installs.
+    Resync,
+    /// It may be installed already, unless it takes back what never was, or its sender waits for it.
+    Inverse,
 }
 
 #[derive(Default)]
@@ -87,14 +97,30 @@ struct OpenReport {
 
 impl TimedReport {
     /// For a step of reports. One that only declares something, or casts doubt, alters no path. With no time,
-    /// it may be of any age, and an inverse or a resync tells of no install.
+    /// it may be of any age.
     pub fn of(position: Position, step: &Step) -> Option<Self> {
-        let mut altering = step.changes.iter().filter(|it| it.ops.iter().any(is_installed));
-        altering.find_map(|it| {
-            let is_install = || !it.resync && it.meta.as_ref().and_then(UndoNote::of).is_none();
-            let at_us = it.time_us.or_else(|| is_install().then_some(0))?.max(0) as u64;
-            Some(Self { position, switch: it.switch, seq: it.seq, at_us })
-        })
+        let altering = step.changes.iter().filter(|it| it.ops.iter().any(is_installed));
+        let report = |it: &Change| {
+            let sort = match it.time_us {
+                None if it.meta.as_ref().and_then(UndoNote::of).is_some() => ReportSort::Inverse,
+                None if it.resync => ReportSort::Resync,
+                _ => ReportSort::Install,
+            };
+            let at_us = it.time_us.unwrap_or(0).max(0) as u64;
+            Self { position, switch: it.switch, seq: it.seq, at_us, sort }
+        };
+        altering.map(report).min_by_key(|it| it.sort as u8)
+    }
+
+    /// Call this once the table has its step.
+    fn may_be_installed<T>(&self, table: &InstallTable, agents: &Pending, view: &View<T>) -> bool {
+        let facts = || table.id_of(self.switch, self.seq).map(|id| table.get(id).1.facts);
+        match self.sort {
+            ReportSort::Install => true,
+            _ if agents.may_confirm(self.switch, view) => false,
+            ReportSort::Resync => true,
+            ReportSort::Inverse => facts().is_some_and(|it| !it.is_awaited),
+        }
     }
 }
 
@@ -111,8 +137,7 @@ impl Overtaking {
             match (table.changes.get(id), self.changes.get_mut(id)) {
                 (Some((Footprint::Everything, _)), Some(_)) => _ = self.changes.widen(id),
                 (Some((footprint, it)), None) if agents.may_confirm(it.switch, view) => {
-                    let placed_us =
-                        sequencer.untimed_since_us().saturating_sub(sequencer.near_us());
+                    let placed_us = sequencer.gated_since_us().saturating_sub(sequencer.near_us());
                     let (switch, seq, until_us) = (it.switch, it.seq, u64::MAX);
                     let change = WatchedChange { switch, seq, placed_us, until_us };
                     self.changes.insert(id, footprint.clone(), change);
@@ -144,7 +169,18 @@ impl Overtaking {
         }
         let unmatched = std::mem::take(&mut self.unmatched);
         for (report, footprint) in std::mem::take(&mut table.timed).into_iter().chain(unmatched) {
-            self.open(report, || footprint, view.now_us);
+            if report.may_be_installed(table, agents, view) {
+                self.open(report, || footprint, view.now_us);
+            }
+        }
+    }
+
+    /// A sender waits for the change at this position, and so hasn't installed it out of turn.
+    pub fn handle_wait(&mut self, position: Position) {
+        if let Ok(index) = self.reports.binary_search_by_key(&position, |it| it.report.position)
+            && self.reports[index].report.sort == ReportSort::Inverse
+        {
+            self.reports.remove(index);
         }
     }
 
@@ -213,16 +249,18 @@ impl Overtaking {
 }
 
 impl<T> Installs<T> {
-    /// Call this for every report that gets a position.
+    /// Call this for every report that gets a position, after [`Self::handle_placed`] if that needs it.
     pub fn handle_timed(
         &mut self,
         report: TimedReport,
         footprint: impl FnOnce() -> Footprint,
         agents: &Pending,
+        view: &View<T>,
     ) {
         match self.backlog {
             _ if !agents.has_any() => {}
             Some(_) => self.overtaking.unmatched.push((report, footprint())),
+            None if !report.may_be_installed(&self.table, agents, view) => {}
             None => self.overtaking.open(report, footprint, self.now_us),
         }
     }
@@ -233,9 +271,10 @@ impl<T> Installs<T> {
         let (own, mut unchecked) = (&mut self.overtaking, Vec::new());
         while let Some(open) = own.reports.front().filter(|it| it.report.position <= through) {
             let is_due = open.due_us <= self.now_us || own.reports.len() > MOST_OPEN;
-            let Some(is_unchecked) = own.has_overtaken(open).or(is_due.then_some(true)) else {
-                break;
-            };
+            // The wait for an inverse may be on its way.
+            let is_final = |has: &bool| !has || open.report.sort != ReportSort::Inverse;
+            let known = own.has_overtaken(open).filter(is_final);
+            let Some(is_unchecked) = known.or(is_due.then_some(true)) else { break };
             unchecked.extend(is_unchecked.then_some(open.report));
             own.reports.pop_front();
         }

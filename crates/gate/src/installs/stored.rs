@@ -338,7 +338,6 @@ impl InheritedInstalls {
             if Some(position) > self.overtaking_told
                 && table.timed.len() < overtaking::MOST_OPEN
                 && stamp.is_some_and(|it| it.timing != Timing::Gated)
-                && table.changes.range(own.clone()).next().is_none()
                 && let Some(report) = TimedReport::of(position, step)
             {
                 let footprint = step.footprint();

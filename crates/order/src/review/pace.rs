@@ -28,7 +28,7 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    /// `late` counts the late reports that no rewind has taken on.
+    /// `late` counts the stale switches' late reports that no rewind has taken on.
     pub fn sample(&mut self, now_us: u64, (placed, judged): (Position, Position), late: usize) {
         while self.unjudged.pop_front_if(|it| it.1 <= judged).is_some() {}
         if now_us < self.sampled_us + SAMPLE_EVERY_US {

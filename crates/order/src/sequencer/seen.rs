@@ -2,15 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Change, Footprint, KeyRange, Position, Scope, SwitchId};
+use hopcheck_model::{Change, Footprint, KeyRange, Position, SwitchId};
 
 use super::Sequencer;
-use crate::coverage::just_before;
+use crate::coverage::{MOST_RANGES, just_before};
 use crate::review::Gap;
 use crate::{Coverage, GapPage, Reached};
 
-/// Past this many ranges, a switch's clashes count as being for all destinations.
-const MOST_RANGES: usize = 256;
 const STORE_EVERY_US: u64 = 250_000;
 /// How far progress may be ahead of a report that it counts.
 const OVERTAKING_US: u64 = 2_000_000;
@@ -19,9 +17,8 @@ const OVERTAKING_US: u64 = 2_000_000;
 pub(super) struct Seen {
     /// The reports with used `seq`s that may yet be refused: how many, and their first and last times.
     repeats: BTreeMap<SwitchId, (usize, Option<[i64; 2]>)>,
-    /// The destinations of those that are timed, and of the ones that have clashed and are still owed.
+    /// The destinations of those that are timed.
     repeated: BTreeMap<SwitchId, Vec<KeyRange>>,
-    clashed: BTreeMap<SwitchId, Scope>,
     /// When this leader last refused a timed report of a switch that still owes one.
     refused_at_us: BTreeMap<SwitchId, u64>,
     /// Earlier leaders did so before this time.
@@ -73,6 +70,11 @@ impl<T> Sequencer<T> {
         self.note_refused(switch, time_us.map(|it| [it; 2]));
     }
 
+    /// Call this next, if that report could be read.
+    pub fn handle_owed(&mut self, change: &Change) {
+        self.coverage.add_owed(change.switch, timed_ranges(change).into_iter());
+    }
+
     fn note_refused(&mut self, switch: SwitchId, between_us: Option<[i64; 2]>) {
         let Some([first_us, last_us]) = between_us.map(|it| it.map(just_before)) else { return };
         let known_us = first_us.min(self.present_us());
@@ -89,15 +91,11 @@ impl<T> Sequencer<T> {
         let Some(&known_us) = self.coverage.refused_us().get(&switch) else { return };
         let next_us = owed_us.map(just_before);
         if next_us.is_none_or(|it| it > known_us) {
-            self.coverage.end_refusal(switch);
+            self.coverage.end_refusal(switch, next_us);
             let until_us = self.stamper.at_or_before(switch, self.placed_seq(switch)).unwrap_or(0);
             self.add_gap_past_clock_error(Gap { switch, known_us, until_us });
-            match next_us {
-                Some(time_us) => self.coverage.add_refusal(switch, time_us),
-                None => {
-                    self.seen.refused_at_us.remove(&switch);
-                    self.seen.clashed.remove(&switch);
-                }
+            if next_us.is_none() {
+                self.seen.refused_at_us.remove(&switch);
             }
         }
     }
@@ -117,12 +115,9 @@ impl<T> Sequencer<T> {
     /// The caller is finding out whether a report with a used `seq` is a copy, or is to be refused.
     pub fn begin_repeat(&mut self, change: &Change) {
         let ranges = self.seen.repeated.entry(change.switch).or_default();
-        match Footprint::of(&change.ops) {
-            _ if change.time_us.is_none() => {}
-            Footprint::Routes(routes) if ranges.len() + routes.len() <= MOST_RANGES => {
-                ranges.extend(routes.iter().map(|it| KeyRange::of(it.0, it.1)));
-            }
-            _ => *ranges = vec![KeyRange::ALL],
+        ranges.extend(timed_ranges(change));
+        if ranges.len() > MOST_RANGES {
+            *ranges = vec![KeyRange::ALL];
         }
         let (count, times_us) = self.seen.repeats.entry(change.switch).or_default();
         let all = times_us.iter().flatten().copied().chain(change.time_us);
@@ -133,27 +128,22 @@ impl<T> Sequencer<T> {
         let (count, times_us) = self.seen.repeats.remove(&switch).expect("it was begun");
         self.seen.repeats.extend((count > 1).then_some((switch, (count - 1, times_us))));
         self.note_refused(switch, times_us.filter(|_| is_refused));
-        if is_refused && self.coverage.refused_us().contains_key(&switch) {
-            let clashed = self.seen.clashed.entry(switch).or_default();
-            *clashed =
-                clashed.ranges().iter().chain(&self.seen.repeated[&switch]).copied().collect();
-            if clashed.ranges().len() > MOST_RANGES {
-                *clashed = Scope::everything();
-            }
+        if is_refused {
+            self.coverage.add_owed(switch, self.seen.repeated[&switch].iter().copied());
         }
         if count == 1 {
             self.seen.repeated.remove(&switch);
         }
     }
 
-    /// The switches that have told of a change to these packets which the log lacks, since it clashed. For
+    /// The switches that have told of a change to these packets which the log lacks, since it was refused. For
     /// those packets they are behind with their timed reports.
     pub(crate) fn clashes_on(
         &self,
         footprint: &Footprint,
     ) -> impl Iterator<Item = (SwitchId, u64)> {
         let touches =
-            |it: &Gap| self.seen.clashed.get(&it.switch).is_some_and(|it| footprint.touches(it));
+            |it: &Gap| self.coverage.owed(it.switch).is_some_and(|it| footprint.touches(it));
         self.late_refusals().filter(touches).map(|it| (it.switch, it.known_us))
     }
 
@@ -219,5 +209,14 @@ impl<T> Sequencer<T> {
         switches.dedup();
         let seen = switches.into_iter().filter_map(|it| Some((it, until_us(self, it)?)));
         seen.filter(|it| it.1 < time_us).collect()
+    }
+}
+
+/// An untimed change has none.
+fn timed_ranges(change: &Change) -> Vec<KeyRange> {
+    match Footprint::of(&change.ops) {
+        _ if change.time_us.is_none() => Vec::new(),
+        Footprint::Routes(routes) => routes.iter().map(|it| KeyRange::of(it.0, it.1)).collect(),
+        Footprint::Everything => vec![KeyRange::ALL],
     }
 }

@@ -9,7 +9,7 @@ use crate::review::Gap;
 impl<T> Sequencer<T> {
     /// Call this just before the switch is vouched for or retired.
     pub(super) fn note_silence(&mut self, switch: SwitchId) {
-        let until_us = self.stamper.untimed_at_us(self.placed_until_us(), &self.sources);
+        let until_us = self.gated_at_us().max(self.frontier_us());
         let earlier = self.coverage.silences().get(&switch).map(|it| it.until_us);
         let known_us = self.heard_until_us(switch);
         if let Some(known_us) = self.lacked_us(switch).filter(|_| !self.is_vouched_for(switch)) {

@@ -414,18 +414,30 @@ fn nor_that_the_nodes_came_back_fast() {
             trace.without_progress.clear();
             stalled = (0..5).map(SwitchId).filter(|_| rng.random_bool(0.7)).collect();
         }
-        for switch in stalled {
-            let found_us = rng.random_range(2_600_000..4_500_000);
-            for (change, _) in &mut trace.changes {
-                if change.switch == switch && change.at_us >= Some(back_us) {
-                    change.at_us = Some(found_us);
-                }
-            }
-            trace.silences_us.push((switch, back_us..found_us));
-            trace.remeasures_us.remove(&switch);
-        }
+        stalled.into_iter().for_each(|it| stall(&mut trace, it, rng));
         honest_story(&Trace { sign_off_us: Some(2_500_000), ..trace })
     });
+}
+
+#[test]
+fn nor_if_all_sources_stall_beside_untimed_changes() {
+    check_so_many(100, &[], |seed, rng| {
+        let mut trace = prompt_restart(5_000_000, seed, rng);
+        [0, 2, 3, 4].into_iter().for_each(|it| stall(&mut trace, SwitchId(it), rng));
+        honest_story(&Trace { sign_off_us: Some(2_500_000), ..trace })
+    });
+}
+
+/// From the restart until after the sign-offs.
+fn stall(trace: &mut Trace, switch: SwitchId, rng: &mut ChaCha8Rng) {
+    let (back_us, found_us) = (trace.failovers_us[0], rng.random_range(2_600_000..4_500_000));
+    for (change, _) in &mut trace.changes {
+        if change.switch == switch && change.at_us >= Some(back_us) {
+            change.at_us = Some(found_us);
+        }
+    }
+    trace.silences_us.push((switch, back_us..found_us));
+    trace.remeasures_us.remove(&switch);
 }
 
 /// `a` turns away from `b`, with no time, and a second later `b` turns to `a`.

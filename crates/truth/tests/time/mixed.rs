@@ -138,7 +138,7 @@ fn check(seed: u64) -> Result<Counts, String> {
         let name = step.changes.first().map(|it| (network.switch_name(it.switch).clone(), it.seq));
         let fail = |what: String| Err(format!("seed {seed}: {name:?} at {at_us} {what}"));
         let stamp = placed.stamp.unwrap();
-        if !stamp.is_timed() && stamp.at_us + settings.patience_us() < placed.placed_us {
+        if !stamp.is_timed() && stamp.at_us < placed.placed_us {
             return fail("is dated back".into());
         }
         // A notice about an edit doesn't say which.

@@ -44,9 +44,11 @@ pub fn coverage(head: &Head) -> Result<Coverage, Error> {
         if name == REACHED {
             coverage.insert_reached(&decode_current(bytes)?);
         } else if name.starts_with(GAPS) {
-            let earlier =
-                |_| decode_current(bytes).map(|gaps| GapPage { gaps, ..GapPage::default() });
-            coverage.insert_gaps(&decode_current(bytes).or_else(earlier)?);
+            let of_three =
+                |(gaps, silences, undos)| GapPage { gaps, silences, undos, owed: Vec::new() };
+            let of_one = |gaps| GapPage { gaps, ..GapPage::default() };
+            let page = decode_current(bytes).or_else(|_| decode_current(bytes).map(of_three));
+            coverage.insert_gaps(&page.or_else(|_| decode_current(bytes).map(of_one))?);
         }
     }
     Ok(coverage)
@@ -156,6 +158,20 @@ mod tests {
         let read = [entry("time.gaps.0", &gaps), gaps_entry(0, &page)].map(|it| {
             apply(&mut head, it);
             assert_eq!(decode_current::<Vec<Gap>>(&head.blobs["time.gaps.0"]).unwrap(), gaps);
+            format!("{:?}", coverage(&head).unwrap())
+        });
+        assert_eq!(read[0], read[1]);
+    }
+
+    #[test]
+    fn and_with_or_without_the_destinations_that_are_owed() {
+        let gaps = vec![Gap { switch: SwitchId(1), known_us: 2, until_us: 3 }];
+        let undos = vec![(SwitchId(1), Seq(4))];
+        let earlier = entry("time.gaps.0", &(&gaps, &gaps, &undos));
+        let page = GapPage { gaps: gaps.clone(), silences: gaps, undos, owed: Vec::new() };
+        let read = [earlier, gaps_entry(0, &page)].map(|it| {
+            let mut head = Head::default();
+            apply(&mut head, it);
             format!("{:?}", coverage(&head).unwrap())
         });
         assert_eq!(read[0], read[1]);

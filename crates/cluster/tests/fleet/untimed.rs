@@ -1,0 +1,165 @@
+//! Changes with no time, beside timed reports that wait for their turn or are still on their way. s0 sends
+//! the prefix to s1, so s1 makes a loop by turning it back. s3 is slow, but not stale.
+
+use hopcheck_cluster::message::{GateMode, ToLeader};
+use hopcheck_model::{Change, Notice, Outcome, Position, Seq, SwitchId};
+use hopcheck_order::Progress;
+
+use crate::gate_queue::{ring_world, route};
+use crate::world::{GATEWAY, TICK_US, World};
+
+const PREFIX: &str = "10.0.2.0/24";
+const LAG_US: u64 = 4 * TICK_US;
+const SECOND: usize = (1_000_000 / TICK_US) as usize;
+
+struct Scene {
+    world: World,
+    /// The timed reports that have been made, each with when it arrives.
+    reports: Vec<(Change, u64)>,
+    /// How late each switch's reports and progress arrive.
+    delays_us: [u64; 4],
+    /// How fast s2's clock is, if it reports a route at every tick.
+    churn_us: Option<u64>,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let (world, delays_us) = (ring_world(), [0, 0, 0, LAG_US]);
+        let mut scene = Self { world, reports: Vec::new(), delays_us, churn_us: None };
+        scene.world.ticks(SECOND);
+        scene.ticks(SECOND);
+        scene
+    }
+
+    fn now_us(&self) -> u64 {
+        self.world.leader.now_us()
+    }
+
+    fn report(&mut self, change: Change, ahead_us: u64) {
+        let due_us = self.now_us() + self.delays_us[change.switch.index()];
+        let time_us = Some((self.now_us() + 1 + ahead_us) as i64);
+        self.reports.push((Change { time_us, ..change }, due_us));
+    }
+
+    fn ticks(&mut self, count: usize) {
+        for _ in 0..count {
+            let now_us = self.now_us();
+            if let Some(ahead_us) = self.churn_us {
+                let seq = self.reports.iter().filter(|it| it.0.switch == SwitchId(2)).count() + 1;
+                self.report(route(2, seq as u64, PREFIX, "host"), ahead_us);
+            }
+            for (change, _) in self.reports.iter().filter(|it| it.1 == now_us) {
+                self.world.submit(change.clone());
+            }
+            let progress = |(index, delay_us)| {
+                let (switch, time_us) = (SwitchId(index), now_us - delay_us);
+                let own = self.reports.iter().map(|it| &it.0).filter(|it| it.switch == switch);
+                let made = own.filter(|it| it.time_us <= Some(time_us as i64));
+                Progress::new(switch, time_us, made.map(|it| it.seq).max().unwrap_or_default())
+            };
+            let all = (0..).zip(self.delays_us).map(progress).collect();
+            self.world.leader.handle_gateway(GATEWAY, ToLeader::Progress(all));
+            self.world.tick();
+        }
+    }
+
+    /// Sends the change in this way, and returns its ticket.
+    fn send(&mut self, way: &str, change: Change) -> usize {
+        let time_us = Some(self.now_us() as i64);
+        match way {
+            "report" => self.world.submit(change),
+            "step" => _ = self.world.report_step(&[change]),
+            "timed step" => _ = self.world.report_step(&[Change { time_us, ..change }]),
+            "gate" => self.world.submit_if_safe(change),
+            _ => self.world.submit_step(GateMode::DryRun, vec![change]),
+        }
+        self.world.sent.len() - 1
+    }
+
+    /// Whether any verdict or line has a violation, and the lines.
+    fn alarms(&mut self) -> (bool, Vec<Notice>) {
+        self.ticks(3 * SECOND);
+        let notices = self.world.ledger.notices(Position(0), 0, usize::MAX).unwrap();
+        let notices = Vec::from_iter(notices.into_iter().map(|it| it.notice));
+        assert!(notices.iter().all(|it| !it.unchecked && !it.expired), "{notices:?}");
+        let mut verdicts = (0..self.world.sent.len()).map(|it| self.world.verdict(it));
+        let has_alarm = verdicts.any(|it| it.result == Outcome::Unsafe);
+        (has_alarm || notices.iter().any(|it| !it.violations.is_empty()), notices)
+    }
+}
+
+fn ways_and_delays() -> impl Iterator<Item = (&'static str, u64)> {
+    ["report", "step", "timed step"].into_iter().flat_map(|it| [(it, 0), (it, LAG_US)])
+}
+
+#[test]
+fn an_untimed_change_makes_no_phantom_with_a_report_from_before_it() {
+    for (way, delay_us) in ways_and_delays() {
+        let mut scene = Scene::new();
+        scene.delays_us[0] = delay_us;
+        scene.ticks(SECOND);
+        scene.report(route(0, 1, PREFIX, "host"), 0);
+        scene.ticks(2);
+        let ticket = scene.send(way, route(1, 1, PREFIX, "left"));
+        let (has_alarm, notices) = scene.alarms();
+        assert!(!has_alarm, "{way}, {delay_us}");
+        let is_suspected = !scene.world.verdict(ticket).suspected.is_empty();
+        assert_eq!(notices.iter().any(|it| !it.withdrawn.is_empty()), is_suspected);
+    }
+}
+
+#[test]
+fn nor_does_it_hide_the_loop_that_it_ends() {
+    for (way, delay_us) in ways_and_delays() {
+        let mut scene = Scene::new();
+        scene.delays_us[1] = delay_us;
+        scene.ticks(SECOND);
+        scene.report(route(1, 1, PREFIX, "left"), 0);
+        scene.ticks(2);
+        scene.send(way, route(0, 1, PREFIX, "host"));
+        assert!(scene.alarms().0, "{way}, {delay_us}");
+    }
+}
+
+#[test]
+fn and_it_waits_for_no_report() {
+    let mut scene = Scene::new();
+    scene.report(route(0, 1, PREFIX, "host"), 0);
+    scene.ticks(1);
+    scene.send("report", route(1, 1, PREFIX, "left"));
+    scene.ticks(1);
+    let seq_of = |it| scene.world.leader.seq_at(SwitchId(it), scene.world.leader.last_placed());
+    assert_eq!([0, 1].map(seq_of), [Seq(0), Seq(1)]);
+}
+
+#[test]
+fn the_gate_sees_a_report_that_waits_for_its_turn() {
+    for (way, ahead_us) in ["gate", "dry run"].into_iter().flat_map(|it| [(it, 0), (it, LAG_US)]) {
+        let mut scene = Scene::new();
+        scene.report(route(0, 1, PREFIX, "host"), 0);
+        scene.ticks(SECOND / 2);
+        scene.report(route(0, 2, PREFIX, "right"), ahead_us);
+        scene.ticks(1);
+        let ticket = scene.send(way, route(1, 1, PREFIX, "left"));
+        scene.ticks(SECOND);
+        let verdict = scene.world.verdict(ticket);
+        let fate = (verdict.result, verdict.recorded);
+        assert_eq!(fate, (Outcome::Unsafe, Some(false)), "{way}, {ahead_us}");
+    }
+}
+
+#[test]
+fn a_stream_of_reports_holds_the_gate_only_briefly_however_fast_their_clock() {
+    for (way, ahead_us) in ["gate", "dry run"]
+        .into_iter()
+        .flat_map(|it| [0, LAG_US, 3_600_000_000].map(|ahead_us| (it, ahead_us)))
+    {
+        let mut scene = Scene::new();
+        scene.churn_us = Some(ahead_us);
+        scene.ticks(SECOND);
+        let ticket = scene.send(way, route(1, 1, PREFIX, "host"));
+        scene.ticks(SECOND / 2);
+        assert!(!scene.world.sent[ticket].1.is_empty(), "{way}, {ahead_us}");
+        assert_eq!(scene.world.verdict(ticket).result, Outcome::Safe, "{way}, {ahead_us}");
+    }
+}
