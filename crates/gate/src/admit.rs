@@ -93,6 +93,12 @@ impl<T: Clone> Gate<T> {
             return Some(candidate);
         }
         let candidate = self.refresh(candidate, view)?;
+        // Here, so that the next `seq` of its switch waits too, and isn't told that it is held.
+        let is_judged = candidate.edit.as_ref().is_none_or(|it| it.file.mode.is_some());
+        if is_judged && candidate.asked.awaits_turns(view) {
+            self.queue.wait_for(Awaited::Turns, candidate);
+            return None;
+        }
         let candidate = self.take_turn(candidate, &choice.ahead, view)?;
         let contested =
             candidate.seqs().find(|it| choice.aside.contains(it) || self.queue.is_delayed(*it));
@@ -102,9 +108,6 @@ impl<T: Clone> Gate<T> {
                 // The shards must have it before any round.
                 self.place(vec![(candidate, None)], view);
                 self.rounds.settle(view.last().next());
-            }
-            Ok(()) if candidate.asked.awaits_turns(view) => {
-                self.queue.wait_for(Awaited::Turns, candidate);
             }
             Ok(()) if self.port_checks.must_wait(&candidate, &choice.ahead, view) => {
                 return Some(candidate);

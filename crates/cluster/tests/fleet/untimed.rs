@@ -157,9 +157,12 @@ fn a_stream_of_reports_holds_the_gate_only_briefly_however_fast_their_clock() {
         let mut scene = Scene::new();
         scene.churn_us = Some(ahead_us);
         scene.ticks(SECOND);
-        let ticket = scene.send(way, route(1, 1, PREFIX, "host"));
+        let tickets = [1, 2].map(|seq| scene.send(way, route(1, seq, PREFIX, "host")));
         scene.ticks(SECOND / 2);
-        assert!(!scene.world.sent[ticket].1.is_empty(), "{way}, {ahead_us}");
-        assert_eq!(scene.world.verdict(ticket).result, Outcome::Safe, "{way}, {ahead_us}");
+        for ticket in tickets {
+            assert!(!scene.world.sent[ticket].1.is_empty(), "{way}, {ahead_us}");
+            assert_eq!(scene.world.verdict(ticket).result, Outcome::Safe, "{way}, {ahead_us}");
+        }
+        assert!(scene.world.holds.is_empty(), "{way}, {ahead_us}");
     }
 }
