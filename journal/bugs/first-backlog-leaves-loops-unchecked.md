@@ -16,6 +16,7 @@ Only a restart of sources that had been level waited for a backlog to drain. 0.7
 
 We undid it, since a phantom is worse than an `unchecked` line. To the leader, a backlog that drains and a clock that is stepped look the same.
 What is left to try is for gateways to say how long each report has waited with them. In this run they had probably heard the sources in time.
+The fourth session didn't try it: it changes a message that 0.7.0 reads, and gives a new way to believe a clock, with no session left to test that.
 
 **Test.** `known_issue_sources_that_are_first_heard_in_a_backlog…` in order's `cluster_time.rs` is expected to fail. The promise check can meet this again on starved cores.
 

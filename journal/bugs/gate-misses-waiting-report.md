@@ -2,7 +2,7 @@
 
 **Found by** the model tester `connect6`, through the proxy. [That fix](observed-write-unseen-by-gate.md) covered only the proxy's own reports.
 
-**How it showed.** A switch reported a route, and the leader kept the report until slower switches had got past its time. A gated change that loops with it was recorded meanwhile, as `safe`. A dry run passed too.
+**How it showed.** A switch reported a route, and the leader kept the report until slower switches had got past its time. A gated change that loops with it was recorded meanwhile, as `safe`. On real processes, 8 of 10 passed, and none does now.
 
 **Cause.** The gate judges what has a position. A switch whose report waits for its turn isn't stale, so nothing stood in the way.
 
@@ -15,4 +15,5 @@ Waiting for the watermark would also cover reports that are on their way, but wo
 **Test.** `the_gate_sees_a_report_that_waits_for_its_turn` in `fleet/untimed.rs`, seen to fail. The next one bounds the wait under a stream of reports, also from fast clocks.
 `so_is_one_that_was_waiting_for_its_turn…` in `fleet/pending.rs` demanded the old order. Its report is now held up on its way, with the same assertions.
 
-**Cost.** While timed reports flow, each gated change and dry run waits for the slowest source that isn't stale. By design that is about 10 ms with agents, and 155 ms at most with the default settings. It wasn't measured at full size.
+**Cost.** While timed reports flow, each gated change and dry run waits for the slowest source that isn't stale. That is 155 ms at most with the default settings.
+On four switches with a report every 5 ms, the median gated change took 20 ms where it had taken 14 (one run each, debug builds, a busy machine). It wasn't measured at full size.
