@@ -12,4 +12,15 @@
 
 **Cost.** None.
 
-**Open.** The model tester `fixes7` (find 1) showed that the value stays if another change takes the lost `seq` before the agent reads again. No fix has been tried. A reading could bring the log's lineage, and the agent start afresh when that changes, as it does after an edit.
+## If its `seq` was used again
+
+The model tester `fixes7` (find 1) showed that the value stayed if another change took the lost `seq` before the agent read again.
+
+**Fix.** After a reading that has or may bring pending values, the agent asks for the log's lineage. If that has changed, it reads again, gives up all pending values and resyncs. No sender can wait for those in the new log, and one that lands is reported.
+Starting afresh was the other way. It would have made every recent gated value unmodelled after each restore.
+
+**Test.** `no_value_outlasts_a_restore_although_its_seq_is_used_again`.
+
+**Cost.** One more round trip for such a reading. A pending change that the backup has is overwritten too, and has to be gated again.
+
+**Left,** by reading: a resync that was unanswered when the log was lost is sent again with its values, which stand until the agent's next reading. No fix was tried.

@@ -1,15 +1,19 @@
-# A rollback stayed `safe` after the change that made it safe had failed
+# A rollback was clear after the change that made it safe had failed
 
 **Found by** the model tester `record6` (find 5).
 
 **How it showed.** Two installed changes were undone while a third was pending, whose install then failed. The first inverse was clear, and made a loop. Every verdict was `safe`.
 
-**Cause.** An inverse goes ahead whatever fails. The failed change's undo was judged with both inverses, so no cut had just the first.
+**Cause.** An inverse went ahead whatever failed. The failed change's undo was judged with both inverses, so no cut had just the first.
 
-**Fix.** Such an inverse gets an `unchecked` line, if a later pending change overlaps it. With none, the undo's verdict is about its very state. The line waits for the inverse's verdict, and outlasts the leader.
+**Fix.** The inverse of a change that counted as installed is denied like a gated change, since the switch can stay as it is. Its own inverse takes back a pending change, and that kind still goes ahead, so every chain of setbacks ends.
+The same now holds where a gated change takes the place of an inverse that another counted on.
 
-**Not done.** The state isn't judged, so the line doesn't say whether there is a fault. That would take a cut which lacks some earlier changes, and only rewinds have those. Denying the inverse was [tried before](inverse-counts-as-installed-at-once.md), and had controllers set each other back for ever.
+**Tried first.** Denying every inverse [had controllers set each other back for ever](inverse-counts-as-installed-at-once.md). An `unchecked` line alone left the wrong `clear`.
 
-**Test.** `a_rollback_that_counted_on_a_failed_change_is_unchecked_if_no_cut_has_its_state` in `fleet/installs/evidence.rs`.
+**Left.** The inverse of a pending change mostly brings back the state from before that was clear. But if the undo of an installed change has left it a rule, it alters the switch. To deny it would have its sender bring back a value that the switch never had.
+So it goes ahead, with an `unchecked` line if a later pending change overlaps it. To judge it would take a cut which lacks some earlier changes, and only rewinds have those. That wasn't tried. `known_issue_but_it_is_clear` is expected to fail.
 
-**Cost.** A new value in the log, `gate.unchecked-inverses`, which earlier releases pass over. `watch` exits with 3 for such a line, even where the state was harmless.
+**Tests.** `the_inverse_of_an_installed_change_is_not_clear_if_one_that_it_counted_on_fails` and the next two in `fleet/installs/evidence.rs`. The random test beside them now holds such inverses to their cuts, with and without `--not-installed`.
+
+**Cost.** A sender has to handle `gate_again` for an inverse. Each page of `gate.install-facts` has a third part, and the log has `gate.unchecked-inverses`. Earlier releases pass over both.

@@ -1,6 +1,7 @@
 """`deploy` installs a change only once those that its verdict counts on are installed."""
 
 import json
+import os
 import shutil
 import subprocess
 import time
@@ -177,6 +178,53 @@ def test_the_commands_use_no_seq_from_before_a_restore(tmp_path: Path) -> None:
         for command in commands:
             assert "restored" in start([*command, "--lineage", "1-0-1"]).communicate()[1]
         assert subprocess.call([*commands[1], "--lineage", name]) == 0
+
+
+@pytest.mark.parametrize("flags", [[], ["--atomic"]])
+def test_submit_records_nothing_in_another_log_than_the_named_one(
+    cluster: Cluster, client: Client, flags: list[str]
+) -> None:
+    server = ["--server", cluster.server]
+    name = json.loads(cluster.run("status", *server, "--lineage", "--json"))
+    for lineage, is_meant in [("1-0-1", False), (name, True)]:
+        ran = subprocess.run(
+            [HOPCHECK, "submit", *server, "--if-safe", *flags, "-"],
+            env={**os.environ, "HOPCHECK_LINEAGE": lineage},
+            input=json.dumps(DRAIN),
+            capture_output=True,
+            text=True,
+        )
+        assert (ran.returncode == 0, "restored" not in ran.stderr) == (is_meant, is_meant)
+        assert client.cut().seqs["tor1"] == is_meant
+
+
+def test_an_untimed_resync_is_not_sent_again_to_a_restored_log(tmp_path: Path) -> None:
+    cluster, config = Cluster(tmp_path), ["--config", "cluster/cluster.toml"]
+
+    def resync(switch: str) -> Any:
+        # It is held, and so stays unanswered.
+        ops = [{"op": "clear"}]
+        return {"switch": switch, "seq": 9, "resync": True, "after": {"spine1": 1}, "ops": ops}
+
+    (tmp_path / "resync.jsonl").write_text(json.dumps(resync("tor1")))
+    submit = [HOPCHECK, "submit", "--server", cluster.server, tmp_path / "resync.jsonl"]
+    with ThreadPoolExecutor() as pool, Client(cluster.server) as client:
+        with cluster.running():
+            cluster.load()
+            cluster.run("log", "backup", *config, "saved")
+            command = subprocess.Popen(submit, stderr=subprocess.PIPE, text=True)
+            call = pool.submit(client.submit, [resync("tor2")], deadline_ms=1000 * PATIENCE_S)
+            assert command.stderr
+            assert any("is held" in line for line in command.stderr)
+            eventually(lambda: len(client.status()["held"]) == 2)
+        shutil.rmtree(tmp_path / "cluster/log1")
+        cluster.run("log", "restore", *config, "--name", "log1", "saved")
+        with cluster.running(), Client(cluster.server) as fresh:
+            fresh.submit([{**resync("spine1"), "seq": 1, "after": {}}])
+            assert "restored" in command.communicate(timeout=PATIENCE_S)[1]
+            with pytest.raises(Rejected, match="restored"):
+                call.result()
+            assert [fresh.cut().seqs[it] for it in ["tor1", "tor2"]] == [0, 0]
 
 
 def test_a_list_of_steps_may_take_longer_than_the_deadline_of_each(client: Client) -> None:

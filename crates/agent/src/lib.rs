@@ -137,13 +137,14 @@ async fn report(
 ) -> anyhow::Result<Ended> {
     let meeting = async {
         let met = meet(client, &settings.switch).await?;
+        let lineage = client.lineage().await?;
         let own = (settings.switch.as_str(), met.0.clone());
         let latest = record::latest_changes(client, own, met.1, settings.install_within).await;
         let recorded = record::routeless_tables(client, &settings.switch, &met.0).await;
         let stale_us = record::unseen_since_us(client, &settings.switch, &met.3).await;
-        anyhow::Ok((met, (latest, recorded), stale_us))
+        anyhow::Ok((met, (lineage, latest, recorded), stale_us))
     };
-    let ((network, last_seq, interfaces, mut clock), (latest, recorded), stale_us) = tokio::select! {
+    let ((network, last_seq, interfaces, mut clock), (mut lineage, latest, recorded), stale_us) = tokio::select! {
         met = meeting => met?,
         () = &mut stop => return Ok(Ended::Stopped),
     };
@@ -285,7 +286,7 @@ async fn report(
                 reporter.handle_review_due();
                 inputs.offer(Input::Compare);
             }
-            fetched = async { fetch.as_mut().expect("it is set").await }, if fetch.is_some() => {
+            (fetched, of_log) = async { fetch.as_mut().expect("it is set").await }, if fetch.is_some() => {
                 fetch = None;
                 let Fetched { network: latest, last_seq, changes, is_whole, claim: last_claim, awaited, rollbacks, blindness } = fetched;
                 claim.must_stand(&settings.switch, last_claim)?;
@@ -298,6 +299,9 @@ async fn report(
                     inputs.offer(Input::Neighbours(NeighbourNews::Network(latest.into())));
                 }
                 let now_us = clock.time_us(std::time::Instant::now());
+                if std::mem::replace(&mut lineage, of_log) != lineage {
+                    reporter.handle_new_log();
+                }
                 reporter.handle_read(last_seq, &changes, is_whole, now_us);
                 reporter.handle_pending(&awaited, &rollbacks, now_us);
                 blindness.held.into_iter().for_each(|it| reporter.handle_held(it));
@@ -327,7 +331,9 @@ async fn report(
         if let Some(reading) = reporter.poll_fetch() {
             let wants_network = std::mem::take(&mut wants_network) || reading.asks_if_blind;
             let own = (settings.switch.as_str(), network.clone());
-            fetch = Some(Box::pin(record::fetch(client, own, reading, wants_network)));
+            let (asked, log) =
+                ((reading, wants_network), (lineage.clone(), reporter.has_pending()));
+            fetch = Some(Box::pin(record::fetch_and_lineage(client, own, asked, log)));
         }
         reporter
             .progress()

@@ -80,7 +80,28 @@ async fn blindness(client: &Client, switch: &str) -> Blindness {
     }
 }
 
-pub async fn fetch(
+/// As [`fetch`], and the name of the log that was read. `lineage` is that of the log that the pending values
+/// are from. It is looked at only if there are any, or the reading may bring some.
+pub async fn fetch_and_lineage(
+    client: &Client,
+    (switch, known): (&str, Arc<Network>),
+    (reading, wants_network): (DueReading, bool),
+    (mut lineage, has_pending): (String, bool),
+) -> (Fetched, String) {
+    loop {
+        let fetched = fetch(client, (switch, known.clone()), reading, wants_network).await;
+        if !has_pending && fetched.changes.is_empty() {
+            return (fetched, lineage);
+        }
+        let now = persist("the log's lineage", async || Ok(client.lineage().await?)).await;
+        // Otherwise the reading may be of either.
+        if std::mem::replace(&mut lineage, now) == lineage {
+            return (fetched, lineage);
+        }
+    }
+}
+
+async fn fetch(
     client: &Client,
     (switch, known): (&str, Arc<Network>),
     DueReading { after, is_retry, asks_if_blind }: DueReading,

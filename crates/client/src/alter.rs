@@ -27,6 +27,11 @@ impl MeantLog {
         Self { known_at: Some(Instant::now()), ..Self::default() }
     }
 
+    /// The one that a response names, if it does.
+    pub(crate) fn named_by<T>(response: &Response<T>) -> Option<Self> {
+        Some(Self { name: response.metadata().get(LINEAGE_HEADER)?.clone().into(), known_at: None })
+    }
+
     /// The request for the next try. There is none until a gateway with a leader has named the log.
     pub(crate) async fn request<T>(
         &self,
@@ -56,6 +61,18 @@ impl MeantLog {
             }
             _ => Ok(self.name.get_or_init(|| name)),
         }
+    }
+}
+
+/// As [`MeantLog::request`], for a call that may be meant for any.
+pub(crate) async fn request_for<T>(
+    log: Option<&MeantLog>,
+    message: T,
+    stub: &mut Stub,
+) -> Result<Request<T>, Status> {
+    match log {
+        Some(log) => log.request(message, stub).await,
+        None => Ok(Request::new(message)),
     }
 }
 

@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::alter::request_for;
 use crate::error::Failure;
 use crate::gateways::{GatewayConnection, Gateways, RETRY};
 use crate::{Client, Error, MeantLog};
@@ -128,10 +129,7 @@ async fn converse(
     let requests = UnboundedReceiverStream::new(requests);
     let batches = futures::StreamExt::ready_chunks(requests, INSTALLS_A_MESSAGE);
     let messages = futures::StreamExt::map(batches, message_of);
-    let request = match log {
-        Some(log) => log.request(messages, &mut route.stub).await?,
-        None => tonic::Request::new(messages),
-    };
+    let request = request_for(log, messages, &mut route.stub).await?;
     let mut responses = route.stub.submit(request).await?.into_inner();
     while let Some(response) = responses.message().await? {
         route.note_answer();

@@ -7,9 +7,11 @@ use bytes::Bytes;
 use hopcheck_api::{BATCH_BYTES, Change, Heading, Key, ProposeOptions, ProposeRequest};
 use hopcheck_model::{Verdict, Violation};
 
+use crate::alter::request_for;
 use crate::error::Failure;
 use crate::gateways::GatewayConnection;
-use crate::{Client, Error};
+use crate::session::is_untimed_resync;
+use crate::{Client, Error, MeantLog};
 
 /// A busy gateway may be silent this long for each line that it is given.
 const GRACE_A_LINE: Duration = Duration::from_micros(100);
@@ -29,6 +31,8 @@ pub struct Proposal {
     pub deadline: Option<Duration>,
     /// As in [`SessionOptions`](crate::SessionOptions).
     pub key: Option<Key>,
+    /// Fail at any other log. A file with an untimed resync stays with that of its first try in any case.
+    pub log: Option<MeantLog>,
 }
 
 impl Client {
@@ -45,7 +49,7 @@ impl Client {
     /// The same, but an atomic step's witnesses are copied for a line only when that is taken.
     pub async fn propose_lazily(
         &self,
-        Proposal { dry_run, atomic, ungated, deadline, key }: Proposal,
+        Proposal { dry_run, atomic, ungated, deadline, key, log }: Proposal,
         lines: &[(u64, Bytes)],
     ) -> Result<impl Iterator<Item = (u64, Verdict)> + use<>, Error> {
         let (attempt, key) = (rand::random(), key.map(String::from).unwrap_or_default());
@@ -74,12 +78,15 @@ impl Client {
         let each_step = deadline.filter(|_| !atomic && !dry_run);
         requests[0].options.get_or_insert_default().deadline_ms =
             each_step.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
+        let has_resync = || !dry_run && lines.iter().any(|it| is_untimed_resync(&it.1));
+        let log = log.or_else(|| has_resync().then(MeantLog::default));
         let (began, tries) = (Instant::now(), tokio::sync::Notify::new());
         let attempt = async |mut route: GatewayConnection| {
             tries.notify_waiters();
             let requests = requests.clone();
             let stream = tokio_stream::iter(requests);
-            let mut responses = route.stub.propose(stream).await?.into_inner();
+            let request = request_for(log.as_ref(), stream, &mut route.stub).await?;
+            let mut responses = route.stub.propose(request).await?.into_inner();
             let mut verdicts: Vec<(u64, Verdict)> = Vec::new();
             let mut shared = Witnesses::default();
             let mut joiner = hopcheck_api::VerdictJoiner::default();

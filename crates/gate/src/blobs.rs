@@ -33,9 +33,26 @@ pub fn decode_extended<T: DeserializeOwned, U: DeserializeOwned + Default>(
     name: &str,
     stored: &[u8],
 ) -> (T, U) {
-    match postcard::take_from_bytes(value_of(name, stored)).expect(CHECKED) {
-        (first, []) => (first, U::default()),
-        (first, rest) => (first, postcard::from_bytes(rest).expect(CHECKED)),
+    let (first, second, ()) = decode_extended_twice(name, stored);
+    (first, second)
+}
+
+/// The same for one that has gained a third since.
+pub fn decode_extended_twice<T, U, V>(name: &str, stored: &[u8]) -> (T, U, V)
+where
+    T: DeserializeOwned,
+    U: DeserializeOwned + Default,
+    V: DeserializeOwned + Default,
+{
+    let (first, rest) = postcard::take_from_bytes(value_of(name, stored)).expect(CHECKED);
+    let (second, rest) = take_if_any(rest);
+    (first, second, take_if_any(rest).0)
+}
+
+fn take_if_any<T: DeserializeOwned + Default>(bytes: &[u8]) -> (T, &[u8]) {
+    match bytes {
+        [] => (T::default(), bytes),
+        _ => postcard::take_from_bytes(bytes).expect(CHECKED),
     }
 }
 

@@ -139,8 +139,8 @@ impl<T: Clone> Gate<T> {
         match problem.or_else(|| is_amid_a_burst.then(busy)) {
             Some(problem) => self.refuse(candidate, problem, view),
             None => {
-                let inverse = (switch, step.changes[0].seq);
-                self.installs.unsure_undos.extend((!terms.is_not_installed).then_some(inverse));
+                let inverse = (switch, step.changes[0].seq, terms.is_not_installed);
+                self.installs.undos.extend((!terms.is_presumed).then_some(inverse));
                 candidate.step = Arc::new(step);
                 self.place(vec![(candidate, None)], view);
             }

@@ -15,6 +15,7 @@ pub(crate) async fn answer(
     peer: Peer,
     requests: Streaming<ProposeRequest>,
 ) -> Result<BoxStream<'static, Result<SubmitResponse, Status>>, Status> {
+    peer.check_meant_log().await?;
     let (options, changes) = read(&peer, requests).await?;
     let ProposeOptions { dry_run, atomic, attempt, deadline_ms, key, sending, ungated } = options;
     let has_steps = !atomic && steps::begin(&changes);

@@ -133,7 +133,10 @@ impl Questions {
         let may_expect_anything =
             self.caller.as_ref().is_none_or(|it| it.access.may_expect_anything());
         match self.format().await >= Format::SECOND {
-            true => Request::UndoOnTerms(undo, UndoTerms { may_expect_anything, is_not_installed }),
+            true => Request::UndoOnTerms(
+                undo,
+                UndoTerms { may_expect_anything, is_not_installed, is_presumed: false },
+            ),
             false => Request::Undo(undo),
         }
     }

@@ -130,6 +130,9 @@ struct Line<'a> {
 struct Meta {
     #[serde(flatten)]
     note: Note,
+    /// On a gated write. It tells the cluster that this proxy's next resync settles the install.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    proxy: Option<&'static str>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     simulated: bool,
 }
@@ -365,8 +368,9 @@ impl Record {
         ops: &[Op],
         origin: &Origin,
     ) -> oneshot::Receiver<Verdict> {
-        let (line, (tell, verdict)) =
-            (self.line_from(origin, network, ops).encode(), oneshot::channel());
+        let mut line = self.line_from(origin, network, ops);
+        line.meta.proxy = Some("write");
+        let (line, (tell, verdict)) = (line.encode(), oneshot::channel());
         self.update(|state| {
             state.open_proposals += 1;
             state.unsent_proposals.push((line, tell));
@@ -547,7 +551,7 @@ impl Record {
             time_us: None,
             ops: (network, ops),
             expect: None,
-            meta: Meta { note, simulated: self.cluster.is_simulated },
+            meta: Meta { note, proxy: None, simulated: self.cluster.is_simulated },
         }
     }
 

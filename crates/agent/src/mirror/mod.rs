@@ -8,6 +8,7 @@
 //! of its own, so the filters' values all end together, when its rules next change.
 
 mod pending;
+mod replaced;
 mod shuts;
 mod used_ids;
 
@@ -90,20 +91,19 @@ impl Mirror {
         // A local prefix is only ever declared, so no router shows one.
         let keyed = ops.iter().filter_map(|op| Some((Key::of(op)?, op)));
         for (key, op) in keyed.filter(|it| !matches!(it.0, Key::Local(_))) {
-            let undone = self.end(&key).filter(|it| {
-                is_an_inverse && it.op != *op && matches!(key, Key::Route(..) | Key::Port(_))
-            });
+            if is_an_inverse && change.time_us.is_none() {
+                self.pending.note_replaced(&key, now_us);
+            }
+            self.end(&key);
             if change.time_us.is_some() {
                 continue;
             }
             if let Key::Filter(id) = &key {
                 self.used_ids.forget(id);
             }
-            if !self.has_tables || undone.is_some() || self.own_value(&key) != *op {
-                self.pending.insert(key.clone(), op.clone(), change.seq, deadline_us);
-                if let Some(undone) = undone {
-                    self.pending.note_undone(key, undone.op, now_us);
-                }
+            let may_differ = !self.has_tables || self.pending.may_get_another(&key, op);
+            if may_differ || self.own_value(&key) != *op {
+                self.pending.insert(key, op.clone(), change.seq, deadline_us);
                 self.shuts.handle_pending(op, change);
             } else {
                 self.pending.note_reasserted(op, change.seq, now_us);
@@ -116,6 +116,11 @@ impl Mirror {
         for key in self.pending.forget_after(last) {
             self.end(&key);
         }
+    }
+
+    /// Whether these writes are only installs, and the record is the same whenever they were made.
+    pub fn are_installs(&self, ops: &[Op]) -> bool {
+        self.pending.are_installs(ops)
     }
 
     /// The changes that the router has shown whole while an earlier one was pending.

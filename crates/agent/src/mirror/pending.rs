@@ -6,13 +6,14 @@
 //! A value that the router has already is **reasserted**. No install of it can be seen, so its change isn't
 //! confirmed while a sender that waited for it has time left.
 //!
-//! An inverse may be read before the install of its change is seen. So where it replaces a pending value,
-//! it is compared with the router only once that is known up to the reading.
+//! Where an inverse replaces a pending value, it is compared with the router only once that value
+//! [can no longer show](super::replaced).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{KeyRange, Op, Seq, Unmodelled};
 
+use super::replaced::ReplacedValues;
 use crate::key::Key;
 use crate::propose::placeholder;
 
@@ -20,7 +21,7 @@ use crate::propose::placeholder;
 const AT_ONCE_US: i64 = 2_000;
 /// How soon the cluster is asked again about a change whose sender still has time.
 const ASK_AGAIN_US: i64 = 1_000_000;
-/// The same for one that reasserts a value. The next change of that rule waits for the answer.
+/// The same for one whose value is reasserted or replaced. The next change of that rule waits for the answer.
 const ASK_SOON_US: i64 = 250_000;
 
 #[derive(Default)]
@@ -33,16 +34,9 @@ pub struct PendingValues {
     reasserting: BTreeMap<Seq, i64>,
     /// Those that the router has shown whole while an earlier one was pending.
     pub shown_early: Vec<Seq>,
-    /// For some of the keys of `writers`.
-    undone: BTreeMap<Key, UndoneValue>,
-}
-
-/// What an inverse has replaced, and the router may have installed before that was read.
-struct UndoneValue {
-    op: Op,
-    read_us: i64,
-    /// The cluster allows for that install, so it takes no report.
-    is_inverse_pending: bool,
+    replaced: ReplacedValues,
+    /// The inverses that the cluster awaits, in order. It allows for the installs of what they replace.
+    rollbacks: Vec<Seq>,
 }
 
 struct PendingChange {
@@ -86,14 +80,20 @@ impl PendingChange {
     }
 }
 
+/// Whether the router's write of it can be told to be a gated value. It names its filters itself.
+fn is_recognisable(key: &Key) -> bool {
+    matches!(key, Key::Route(..) | Key::Port(_))
+}
+
 impl PendingValues {
     pub fn is_empty(&self) -> bool {
-        self.changes.is_empty()
+        self.changes.is_empty() && self.replaced.first_seq().is_none()
     }
 
-    /// The earliest change that has a value, or reasserts one.
+    /// The earliest change that has a value, reasserts one, or may yet install one that was replaced.
     pub fn first_seq(&self) -> Option<Seq> {
-        self.changes.keys().take(1).chain(self.reasserting.keys().take(1)).min().copied()
+        let firsts = self.changes.keys().take(1).chain(self.reasserting.keys().take(1));
+        firsts.copied().chain(self.replaced.first_seq()).min()
     }
 
     pub fn note_reasserted(&mut self, op: &Op, seq: Seq, now_us: i64) {
@@ -109,6 +109,7 @@ impl PendingValues {
     /// Forgets the changes after this one, but for their values, whose keys it returns.
     pub fn forget_after(&mut self, last: Seq) -> Vec<Key> {
         self.reasserting.retain(|&seq, _| seq <= last);
+        self.replaced.forget_after(last);
         self.shown_early.retain(|&seq| seq <= last);
         self.changes.range(last.next()..).flat_map(|it| it.1.values.keys()).cloned().collect()
     }
@@ -153,24 +154,37 @@ impl PendingValues {
         change.values.insert(key, Value { op, doubt: None });
     }
 
-    /// The key's value, which was read at this time, is an inverse's and has replaced this one.
-    pub fn note_undone(&mut self, key: Key, op: Op, read_us: i64) {
-        self.undone.insert(key, UndoneValue { op, read_us, is_inverse_pending: false });
+    /// An inverse that was read at this time is about to replace the key's value, if it has one.
+    pub fn note_replaced(&mut self, key: &Key, now_us: i64) {
+        if let Some((seq, op)) = self.value_of(key).filter(|it| !it.1.is_of_a_premise()) {
+            self.replaced.insert(key.clone(), op.clone(), seq, now_us);
+        }
+    }
+
+    fn value_of(&self, key: &Key) -> Option<(Seq, &Op)> {
+        self.writers.get(key).map(|seq| (*seq, &self.changes[seq].values[key].op))
+    }
+
+    /// Whether the router may yet be seen to get a replaced value other than this one.
+    pub fn may_get_another(&self, key: &Key, op: &Op) -> bool {
+        is_recognisable(key) && self.replaced.of(key).any(|it| it.1 != op)
     }
 
     pub fn handle_rollbacks(&mut self, pending: &[Seq]) {
-        for (key, undone) in &mut self.undone {
-            undone.is_inverse_pending = pending.binary_search(&self.writers[key]).is_ok();
-        }
+        self.rollbacks = pending.into();
     }
 
     /// Whether this write is the install of a value whose inverse is pending, and stays so.
     pub fn take_undone_install(&mut self, key: &Key, op: &Op, time_us: i64) -> bool {
-        if !self.undone.get(key).is_some_and(|it| it.is_inverse_pending && it.op == *op) {
+        if !is_recognisable(key) || !self.replaced.take_install(key, op) {
             return false;
         }
-        self.undone.remove(key);
-        let inverse = self.changes.get_mut(&self.writers[key]).expect("a writer has a value");
+        let is_to_come = |&(seq, own): &(Seq, &Op)| {
+            (own != op || self.may_get_another(key, op))
+                && self.rollbacks.binary_search(&seq).is_ok()
+        };
+        let Some((seq, _)) = self.value_of(key).filter(is_to_come) else { return false };
+        let inverse = self.changes.get_mut(&seq).expect("a writer has a value");
         // Nothing tells any more whether the router has had only a part of the undone change.
         if !std::mem::replace(&mut inverse.is_needed, true) && inverse.has_overlapping_values() {
             inverse.torn_us = Some(time_us);
@@ -179,10 +193,25 @@ impl PendingValues {
     }
 
     /// The inverses' values that can be compared with the router's, once those are known up to this time.
-    pub fn take_comparable(&mut self, time_us: i64) -> Vec<(Key, Op)> {
-        let keys = self.undone.extract_if(.., |_, it| it.read_us < time_us).map(|it| it.0);
-        keys.map(|key| (key.clone(), self.changes[&self.writers[&key]].values[&key].op.clone()))
-            .collect()
+    pub fn take_comparable(&mut self, time_us: i64) -> BTreeMap<Key, Op> {
+        let done = self.replaced.take_done(time_us);
+        let comparable = |key: Key| {
+            let op = self.value_of(&key)?.1.clone();
+            (is_recognisable(&key) && !self.may_get_another(&key, &op)).then_some((key, op))
+        };
+        done.into_iter().filter_map(comparable).collect()
+    }
+
+    /// Whether these writes are only installs, and the record is the same whenever they were made.
+    pub fn are_installs(&self, ops: &[Op]) -> bool {
+        let writer = |op| {
+            let (seq, own) = self.value_of(&Key::of(op).filter(is_recognisable)?)?;
+            (own == op).then_some(seq)
+        };
+        let writers: Option<BTreeSet<_>> = ops.iter().map(writer).collect();
+        writers.is_some_and(|all| {
+            !all.is_empty() && all.iter().all(|it| !self.changes[it].has_overlapping_values())
+        })
     }
 
     /// Call this for each of the router's writes, before its key's value is removed.
@@ -209,7 +238,6 @@ impl PendingValues {
 
     pub fn remove(&mut self, key: &Key) -> Option<Value> {
         let seq = self.writers.remove(key)?;
-        self.undone.remove(key);
         let change = self.changes.get_mut(&seq).expect("a writer has a value");
         let value = change.values.remove(key);
         if change.values.is_empty() {
@@ -224,12 +252,16 @@ impl PendingValues {
     pub fn is_in_question(&self, time_us: i64) -> bool {
         self.changes.values().any(|it| !it.has_run_out && it.deadline_us <= time_us)
             || self.reasserting.values().any(|&ask_us| ask_us <= time_us)
+            || self.replaced.is_in_question(time_us)
     }
 
     pub fn handle_awaited(&mut self, awaited: &[Seq], now_us: i64) {
+        // One that is behind another can't be confirmed yet, and its sender may begin to wait meanwhile.
+        let may_be_awaited = |seq| awaited.first().is_some_and(|&first| first <= seq);
+        self.replaced.handle_awaited(may_be_awaited, now_us, now_us + ASK_SOON_US);
         self.reasserting.retain(|seq, ask_us| {
             *ask_us = now_us + ASK_SOON_US;
-            awaited.binary_search(seq).is_ok()
+            may_be_awaited(*seq)
         });
         for (seq, change) in self.changes.iter_mut().filter(|it| it.1.deadline_us <= now_us) {
             change.has_run_out = awaited.binary_search(seq).is_err();

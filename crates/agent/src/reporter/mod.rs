@@ -29,6 +29,8 @@ use crate::mirror::Mirror;
 
 /// With this many reports unanswered, as in an outage, later ones wait.
 const MOST_UNDER_WAY: usize = 4096;
+/// The cluster takes a change to have been uninstalled until this long before its confirmation.
+const INSTALL_LAG_US: i64 = 100_000;
 
 /// Whether the next `seq` is the agent's.
 #[derive(Clone, Copy, PartialEq)]
@@ -89,6 +91,9 @@ pub struct Reporter {
     installed: Seq,
     /// What that comes to once the report with this id is recorded.
     installed_with: BTreeMap<u64, Seq>,
+    /// For each install that was read late, a time, and what `installed` mustn't pass until then. So any
+    /// report that may have overtaken it is unchecked.
+    late_installs: VecDeque<(i64, Seq)>,
     acknowledged: BTreeSet<u64>,
     unsent: VecDeque<u64>,
     last_id: u64,
@@ -133,6 +138,7 @@ impl Reporter {
             under_way: BTreeMap::new(),
             installed: Seq(0),
             installed_with: BTreeMap::new(),
+            late_installs: VecDeque::new(),
             acknowledged: BTreeSet::new(),
             unsent: VecDeque::new(),
             last_id: 0,
@@ -241,6 +247,7 @@ impl Reporter {
         let time_us =
             *self.time_us.insert(self.time_us.map_or(time_us, |last| time_us.max(last + 1)));
         self.note_local_prefixes(&ops);
+        while self.late_installs.pop_front_if(|it| it.0 < time_us).is_some() {}
         if !self.is_synced {
             self.mirror.handle_unreported(&ops, time_us);
             self.behind_us = is_a_change.then_some(merged_since_us.unwrap_or(time_us));
@@ -251,6 +258,10 @@ impl Reporter {
         if let Some(since_us) = merged_since_us {
             match is_merged || ops.iter().any(|it| it.written() == Doubt::Reading.end().written()) {
                 true => self.send_gap(since_us),
+                false if !has_new_rules && self.mirror.are_installs(&ops) => {
+                    let before = self.shown_through();
+                    self.late_installs.push_back((time_us + INSTALL_LAG_US, before));
+                }
                 false => self.send_undated(since_us, &ops),
             }
             // The record may have a local prefix that the router's tables never had.
@@ -305,7 +316,16 @@ impl Reporter {
 
     /// The same, if all reports so far were recorded.
     fn installed_on_router(&self) -> Seq {
+        let shown = self.shown_through();
+        self.late_installs.front().map_or(shown, |it| shown.min(it.1))
+    }
+
+    fn shown_through(&self) -> Seq {
         self.mirror.first_pending().map_or(self.seq, |first| self.seq.min(Seq(first.0 - 1)))
+    }
+
+    pub fn has_pending(&self) -> bool {
+        self.mirror.first_pending().is_some()
     }
 
     /// Whether the next report will go alone, after a reading.

@@ -46,6 +46,15 @@ impl Reporter {
         }
     }
 
+    /// The reading that is under way is of a restored log. Any pending value's `seq` may be another
+    /// change's there, and no sender can wait for it or confirm it.
+    pub fn handle_new_log(&mut self) {
+        if self.has_pending() {
+            self.give_up_refused();
+            self.mirror.handle_last_seq(Seq(0));
+        }
+    }
+
     pub fn poll_fetch(&mut self) -> Option<DueReading> {
         let is_level = self.is_synced && self.under_way.is_empty();
         self.owes_a_review |= is_level && std::mem::take(&mut self.may_be_blind);

@@ -20,7 +20,8 @@ use self::beacon::Beacon;
 use self::driver::Driver;
 pub use self::outbox::Mark;
 use self::outbox::Outbox;
-use crate::{Client, Error};
+pub(crate) use self::outbox::is_untimed_resync;
+use crate::{Client, Error, MeantLog};
 
 #[derive(Clone, Debug, Default)]
 pub struct SessionOptions {
@@ -37,6 +38,11 @@ pub struct SessionOptions {
     /// Keep a connection for this session alone, as a switch does, at the gateway with this number
     /// (modulo their count) whenever it works. Sessions otherwise share their client's.
     pub own_connection: Option<usize>,
+    /// Fail at any other log. This rules out `own_connection`.
+    pub log: Option<MeantLog>,
+    /// Fail rather than send an untimed resync again to a restored log. It would end the switch's blind spot,
+    /// though the lost log may have had later changes. A sender that resyncs after each restore needs none of this.
+    pub keeps_resyncs_to_their_log: bool,
 }
 
 /// What is said of a line, under the id that it was sent with.

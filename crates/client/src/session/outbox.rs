@@ -78,6 +78,10 @@ fn is_timed(line: &[u8]) -> bool {
         && serde_json::from_slice(line).is_ok_and(|it: Time| it.time_us.is_some())
 }
 
+pub(crate) fn is_untimed_resync(line: &[u8]) -> bool {
+    resend::resync_in(line).is_some() && !is_timed(line)
+}
+
 #[derive(Default)]
 pub(super) struct Outbox {
     /// A line's number is its id on the wire.
@@ -160,6 +164,10 @@ impl Outbox {
             Some((known, _)) => *known = mark,
             None => self.mark(mark),
         }
+    }
+
+    pub fn has_untimed_resync(&self) -> bool {
+        self.pending.iter().any(|(_, it)| is_untimed_resync(&it.line))
     }
 
     pub fn ask_for_sync(&mut self) {

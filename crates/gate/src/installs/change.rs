@@ -45,11 +45,16 @@ pub struct Facts {
     /// A report has given one of its rules another value since it was clear.
     pub is_overwritten: bool,
     pub is_rollback: bool,
-    /// A rollback has left it some rules. So its own inverse has to take that change back too.
+    /// A rollback has left it some rules. So its own inverse has to take that change back too. Or it is
+    /// a rollback that its sender takes to be needless, though the change counted as installed.
     pub follows_a_rollback: bool,
     /// A leader of 0.7.0, which notes nothing here, has had it. It is stored apart.
     #[serde(skip)]
     pub may_have_been_clear: bool,
+    /// It is a rollback of a change that counted as installed, so the switch can stay as it is. It is
+    /// stored apart too.
+    #[serde(skip)]
+    pub undoes_an_install: bool,
 }
 
 /// Why a change's verdict can't be relied on. This is a stored format.
@@ -122,6 +127,12 @@ impl Facts {
     /// Whether the switch may lack the values that its inverse brings back, even if it isn't installed.
     pub fn needs_its_inverse(self) -> bool {
         self.is_rollback || self.follows_a_rollback
+    }
+
+    /// Whether it is clear although a change that it counted on has failed. The switch may have values that
+    /// only it takes away. To undo it in turn would bring in others, which that may never have had.
+    pub fn goes_ahead_anyway(self) -> bool {
+        self.is_rollback && !self.undoes_an_install
     }
 
     /// Nobody may expect to have to install a rollback that finishes an earlier one.

@@ -56,8 +56,8 @@ pub struct Installs<T> {
     table: InstallTable,
     overtaking: Overtaking,
     logged_retractions: LoggedRetractions,
-    /// The inverses, about to be placed, whose senders haven't said that nothing was installed.
-    pub(crate) unsure_undos: Vec<(SwitchId, Seq)>,
+    /// The inverses, about to be placed, each with whether its sender has said that nothing was installed.
+    pub(crate) undos: Vec<(SwitchId, Seq, bool)>,
     /// Until it is asked for.
     inherited: Option<InheritedInstalls>,
     /// What has happened while the table is being read from the ledger.
@@ -81,6 +81,8 @@ enum Event<T> {
         has_agent: bool,
         /// An undo by a change's own sender doesn't say that the change wasn't installed.
         is_unsure: bool,
+        /// An undo says so, and its sender will install no inverse.
+        is_disowned: bool,
     },
     LoggedAsRollback(Position),
     Request {
@@ -112,7 +114,7 @@ impl<T> Installs<T> {
             table,
             overtaking: Overtaking::default(),
             logged_retractions: LoggedRetractions::read(blobs, last),
-            unsure_undos: Vec::new(),
+            undos: Vec::new(),
             backlog: inherited.is_some().then(Vec::new),
             inherited,
             waiting: HashMap::default(),
@@ -179,9 +181,9 @@ impl<T> Installs<T> {
     ) -> Vec<Blob> {
         let mut blobs = Vec::new();
         let has_agent = step.changes.iter().any(|it| agents.confirms(it.switch, view));
-        let is_own =
-            |it: &mut _| step.changes.first().is_some_and(|own| (own.switch, own.seq) == *it);
-        let is_unsure = self.unsure_undos.extract_if(.., is_own).count() > 0 || has_agent;
+        let own = step.changes.first().map(|it| (it.switch, it.seq));
+        let said = self.undos.extract_if(.., |it| own == Some((it.0, it.1))).last().map(|it| it.2);
+        let (is_unsure, is_disowned) = (said == Some(false) || has_agent, said == Some(true));
         if !is_gated && untimed_inverses(&step).next().is_some() {
             // While the table is being read, every inverse looks like a rollback.
             if self.table.kind_of(&step, is_unsure) == StepKind::Rollback {
@@ -190,7 +192,15 @@ impl<T> Installs<T> {
                 self.handle(Event::LoggedAsRollback(position));
             }
         }
-        self.handle(Event::Placed { position, step, narrowed, is_gated, has_agent, is_unsure });
+        self.handle(Event::Placed {
+            position,
+            step,
+            narrowed,
+            is_gated,
+            has_agent,
+            is_unsure,
+            is_disowned,
+        });
         self.overtaking.follow(&mut self.table, agents, view);
         blobs.append(&mut self.logged_retractions.unlogged);
         blobs
@@ -278,7 +288,15 @@ impl<T> Installs<T> {
             return backlog.push(event);
         }
         match event {
-            Event::Placed { position, step, narrowed, is_gated, has_agent, is_unsure } => {
+            Event::Placed {
+                position,
+                step,
+                narrowed,
+                is_gated,
+                has_agent,
+                is_unsure,
+                is_disowned,
+            } => {
                 let kind =
                     if is_gated { StepKind::Gated } else { self.table.kind_of(&step, is_unsure) };
                 if !is_gated {
@@ -288,6 +306,11 @@ impl<T> Installs<T> {
                     self.logged_retractions.insert(position);
                 }
                 self.table.handle_step(position, &step, narrowed.as_ref(), kind);
+                if is_disowned {
+                    // The change counted as installed, so one of two words is wrong. Time can't tell which.
+                    let id = ChangeId::first_at(position);
+                    self.table.note(id, |it| it.follows_a_rollback |= it.undoes_an_install);
+                }
             }
             Event::LoggedAsRollback(position) => {
                 self.table.unstored.rollbacks.push(position.0);

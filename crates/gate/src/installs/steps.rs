@@ -34,11 +34,10 @@ pub fn untimed_inverses(step: &Step) -> impl Iterator<Item = (&Change, Seq)> {
 pub fn is_a_proxys(change: &Change) -> bool {
     #[derive(Deserialize)]
     struct Note {
-        proxy: Option<String>,
-        controller: Option<std::net::SocketAddr>,
+        proxy: String,
     }
     let note = change.meta.as_ref().and_then(|it| serde_json::from_str::<Note>(it.json()).ok());
-    note.is_some_and(|it| it.controller.is_some() || it.proxy.is_some_and(|it| it == "resync"))
+    note.is_some_and(|it| matches!(&*it.proxy, "write" | "resync"))
 }
 
 impl InstallTable {
@@ -92,6 +91,7 @@ impl InstallTable {
                 let id = ChangeId { position, index };
                 self.add_unless_known(id, footprint, change);
                 self.note(id, |it| it.is_rollback = kind == StepKind::Rollback);
+                self.note(id, |it| it.undoes_an_install = it.is_rollback && undone.is_none());
                 self.note(id, |it| it.follows_a_rollback |= follows_a_rollback);
             }
         }
@@ -270,7 +270,7 @@ impl InstallTable {
         for id in overwritten {
             let (footprint, change) = self.get(id);
             let setback = Setback::Overwritten { switch: change.switch, seq: change.seq };
-            let is_settled = is_a_proxys && change.is_a_proxys;
+            let is_settled = is_a_proxys && change.is_a_proxys && change.has_the_sender_of(report);
             self.set_back(id, &footprint.clone(), setback);
             self.deny(id, setback);
             if !is_settled {

@@ -76,6 +76,13 @@ struct MoreFacts {
     may_have_been_clear: Vec<usize>,
 }
 
+/// What follows that, in pages that are later still.
+#[derive(Default, Serialize, Deserialize)]
+struct RollbackFacts {
+    /// Indexes in the page.
+    undoes_an_install: Vec<usize>,
+}
+
 /// Where the log differs from the table. The sets name pages.
 #[derive(Debug, Default)]
 pub struct Unstored {
@@ -200,10 +207,12 @@ fn write_facts(table: &InstallTable, ChangeId { position, index }: ChangeId) -> 
         overdue: table.overdue.get(id).map(|_| named(id, MOST_STORED_ROUTES)),
     }));
     let name = format!("{FACTS}{}.{index}", position.0);
-    let may_have_been_clear =
-        (0..all.len()).filter(|&it| all[it].facts.may_have_been_clear).collect();
-    let more = MoreFacts { names: in_time, may_have_been_clear };
-    if all.is_empty() { (name.into(), None) } else { blobs::write(&name, &(all, more)) }
+    let indexes =
+        |has: fn(Facts) -> bool| (0..all.len()).filter(|&it| has(all[it].facts)).collect();
+    let more =
+        MoreFacts { names: in_time, may_have_been_clear: indexes(|it| it.may_have_been_clear) };
+    let last = RollbackFacts { undoes_an_install: indexes(|it| it.undoes_an_install) };
+    if all.is_empty() { (name.into(), None) } else { blobs::write(&name, &(all, more, last)) }
 }
 
 /// Those whose names are this and a number, by that number.
@@ -268,11 +277,13 @@ impl InheritedInstalls {
         let mut in_time = BTreeMap::new();
         let mut named = Vec::new();
         let pages = self.facts.iter().map(|page| {
-            let (mut all, MoreFacts { names, may_have_been_clear }): (Vec<StoredFacts>, _) =
-                blobs::decode_extended(FACTS, page);
+            let (mut all, more, RollbackFacts { undoes_an_install }): (Vec<StoredFacts>, _, _) =
+                blobs::decode_extended_twice(FACTS, page);
+            let MoreFacts { names, may_have_been_clear } = more;
             for (index, StoredFacts { facts, .. }) in all.iter_mut().enumerate() {
                 facts.may_have_been_clear =
                     !self.are_facts_kept || may_have_been_clear.contains(&index);
+                facts.undoes_an_install = undoes_an_install.contains(&index);
             }
             let ids = all.iter().filter(|it| it.overdue.is_none());
             named.extend(

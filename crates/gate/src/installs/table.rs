@@ -270,14 +270,18 @@ impl InstallTable {
         behind.into_iter().flatten().for_each(|it| self.deny(it, setback));
     }
 
-    /// Denies every change whose verdict counted on this one, those of its own step too. A rollback was
-    /// recorded whatever its verdict, and to undo it would only set others back in turn. So it goes ahead.
+    /// Denies every change whose verdict counted on this one, those of its own step too. The inverse of a
+    /// pending change goes ahead, so what is denied and undone sets off no endless chain of undos.
     pub(super) fn set_back(&mut self, id: ChangeId, footprint: &Footprint, setback: Setback) {
         for rollback in self.deny_from(id, footprint, setback).into_iter().filter(|&it| it > id) {
             // Without a later change, it leads to the cut of the step that has brought this about.
             let later = ChangeId::first_at(rollback.position.next())..ChangeId::MAX;
             let (footprint, change) = self.get(rollback);
-            if !change.is_unchecked && self.changes.last_overlapping(footprint, later).is_some() {
+            if !change.facts.goes_ahead_anyway() {
+                self.deny(rollback, setback);
+            } else if !change.is_unchecked
+                && self.changes.last_overlapping(footprint, later).is_some()
+            {
                 let change = self.changes.get_mut(rollback).expect("it is pending");
                 change.is_unchecked = true;
                 self.unchecked_inverses.insert(rollback.position, change.switch, change.seq);

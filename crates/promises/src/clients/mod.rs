@@ -300,7 +300,8 @@ impl Actor<'_> {
         let number = self.stage.sessions.replace(self.stage.sessions.get().wrapping_add(1));
         let (acks, own_connection) =
             (!number.is_multiple_of(5), (!number.is_multiple_of(3)).then_some(0));
-        let options = SessionOptions { key: None, if_safe, deadline, acks, own_connection };
+        let options =
+            SessionOptions { if_safe, deadline, acks, own_connection, ..Default::default() };
         let ((tell, verdicts), notes) = (mpsc::unbounded_channel(), self.stage.notes.clone());
         let (session, driver) = self.client.session(options, move |event| match event {
             hopcheck_client::Event::Held { .. } => {}

@@ -51,6 +51,19 @@ fn but_it_is_not_confirmed_while_its_sender_may_be_installing_it() {
     }
 }
 
+#[test]
+fn nor_if_its_sender_begins_to_wait_only_while_it_is_behind_another() {
+    let mut scene = Scene::new();
+    let [first, second] = [1, 0].map(|it| scene.gate(&[added(it)]));
+    scene.awaited.push(first);
+    scene.wait();
+    scene.awaited.push(second);
+    scene.write(added(1));
+    assert!(scene.settle().is_empty() && scene.reporter.installed() == first);
+    scene.awaited.clear();
+    assert!(scene.wait().is_empty() && scene.reporter.installed() == second);
+}
+
 /// The agent reads the inverse before it takes in what the router did.
 fn undone_unseen(is_pending: bool) -> (Scene, Seq) {
     let mut scene = Scene::new();
@@ -85,6 +98,87 @@ fn but_that_install_is_reported_if_the_cluster_awaits_no_inverse_or_if_it_comes_
         scene.write(null(0));
         assert_eq!(scene.settle(), [[null(0)]]);
     }
+}
+
+/// Inverses of route 0. The last brings back what the router has, and the first is being installed.
+fn rolling_back(values: &[Op]) -> (Scene, Vec<Seq>) {
+    let mut scene = Scene::new();
+    for value in values {
+        let seq = scene.undo(std::slice::from_ref(value));
+        scene.rollbacks.push(seq);
+        scene.awaited.extend((scene.awaited.is_empty()).then_some(seq));
+        assert!(scene.settle().is_empty());
+    }
+    let seqs = scene.rollbacks.clone();
+    (scene, seqs)
+}
+
+#[test]
+fn an_inverse_that_is_being_installed_is_not_confirmed_because_a_later_one_replaces_it() {
+    for values in [&[null(0), added(0)][..], &[null(0), deleted(0), added(0)]] {
+        let (mut scene, seqs) = rolling_back(values);
+        scene.awaited.clone_from(&seqs);
+        for (value, seq) in values.iter().zip(seqs) {
+            assert!(scene.wait().is_empty() && scene.reporter.installed() < seq);
+            scene.write(value.clone());
+            assert!(scene.settle().is_empty());
+            assert_eq!(scene.reporter.installed(), seq);
+        }
+    }
+}
+
+#[test]
+fn nor_is_the_later_one_until_the_router_is_known_up_to_the_end_of_the_first() {
+    for lands in [false, true] {
+        let (mut scene, seqs) = rolling_back(&[null(0), added(0)]);
+        scene.awaited.clear();
+        scene.reporter.handle_reading_due();
+        assert!(scene.sent().is_empty() && scene.reporter.installed() < seqs[0]);
+        lands.then(|| scene.write(null(0)));
+        scene.awaited.extend(lands.then_some(seqs[1]));
+        assert!(scene.wait().is_empty() && scene.wait().is_empty());
+        assert_eq!(scene.reporter.installed(), seqs[usize::from(!lands)]);
+    }
+}
+
+#[test]
+fn nor_does_a_new_agent_confirm_the_first() {
+    let (mut scene, seqs) = rolling_back(&[null(0), added(0)]);
+    scene.restart();
+    assert!(scene.wait().is_empty() && scene.reporter.installed() < seqs[0]);
+    scene.awaited.clear();
+    scene.wait();
+    assert_eq!(scene.reporter.installed(), scene.last_seq());
+}
+
+#[test]
+fn an_install_that_is_read_late_takes_no_seq_unless_its_pieces_are_for_the_same_packets() {
+    for (rest, reports) in [(&[][..], 0), (&[added(2)], 0), (&[port(false)], 2)] {
+        let mut scene = Scene::new();
+        let ops = [&[added(1)], rest].concat();
+        let (seq, since_us) = (scene.gate(&ops), scene.now_us);
+        scene.now_us += 300_000;
+        let observed = Observed { time_us: scene.now_us, ops, has_new_rules: false };
+        scene.reporter.handle_undated(since_us, observed);
+        assert_eq!(scene.settle().len(), reports);
+        // It may have been installed just now, so the cluster mustn't date it earlier.
+        assert!(reports > 0 || scene.reporter.installed() < seq);
+        assert!(scene.wait().is_empty() && scene.reporter.installed() >= seq);
+    }
+}
+
+#[test]
+fn no_value_outlasts_a_restore_although_its_seq_is_used_again() {
+    let mut scene = Scene::new();
+    scene.gate(&[added(1)]);
+    scene.settle();
+    scene.log.pop();
+    let other = scene.gate(&[added(2)]);
+    scene.reporter.handle_new_log();
+    assert!(scene.reporter.installed() < other);
+    scene.reporter.handle_resync_needed();
+    scene.settle();
+    assert_eq!(scene.record(), scene.router);
 }
 
 #[test]

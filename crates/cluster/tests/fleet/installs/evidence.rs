@@ -143,6 +143,29 @@ fn a_sender_that_undoes_its_change_in_time_says_that_it_was_not_installed() {
     }
 }
 
+/// As when a job is run again, and takes `not_pending` for a failure.
+#[test]
+fn but_if_it_counted_as_installed_time_does_not_end_its_inverse() {
+    for (is_confirmed, fails_over) in [(true, false), (true, true), (false, false)] {
+        let mut world = ring_world();
+        world.pass("s0", A);
+        world.must_be_clear("s0", 1);
+        is_confirmed.then(|| world.confirm("s0", 1));
+        let undo = Undo { switch: "s0".into(), seq: Seq(1), attempt: 1 << 50, sender: None };
+        let undo = world.leader.undo_on_terms(undo, terms(true)).unwrap();
+        crate::undo::finish(&mut world, undo).unwrap();
+        fails_over.then(|| world.replace_leader_after(0));
+        world.ticks(31 * SECOND);
+        world.pass("s1", A);
+        let behind = world.wait("s1", 1);
+        let late = gate_again("s0 seq 2, which wasn't confirmed in time");
+        assert_eq!(world.told(behind), if is_confirmed { late } else { InstallAnswer::Clear });
+        world.take_back("s1", 1);
+        world.pass("s0", A);
+        world.must_be_clear("s0", 3);
+    }
+}
+
 #[test]
 fn a_change_that_is_installed_after_a_report_replaced_it_sets_back_those_judged_without_it() {
     let mut world = ring_world();
@@ -167,34 +190,114 @@ fn a_rollback_that_finishes_an_earlier_one_is_not_ended_by_time() {
     assert_eq!(world.leader.status().overdue, [("s1".into(), Seq(4))]);
 }
 
+#[test]
+fn the_inverse_of_an_installed_change_is_not_clear_if_one_that_it_counted_on_fails() {
+    let failovers = [None, Some((false, 0)), Some((false, SECOND)), Some((true, 0))];
+    for case in ["fails", "installed", "alone"] {
+        for failover in failovers {
+            let mut world = ring_world();
+            let fail_over = |world: &mut World, is_after| {
+                if let Some((_, pause)) = failover.filter(|it| it.0 == is_after) {
+                    world.ticks(pause);
+                    world.replace_leader_after(0);
+                }
+            };
+            for switch in ["s0", "s2"] {
+                world.pass(switch, A);
+                world.confirm(switch, 1);
+            }
+            world.pass("s1", A);
+            world.must_be_clear("s1", 1);
+            world.take_back("s0", 1);
+            (case != "alone").then(|| world.take_back("s2", 1));
+            fail_over(&mut world, false);
+            match case {
+                "installed" => world.confirm("s1", 1),
+                _ => world.take_back("s1", 1),
+            }
+            fail_over(&mut world, true);
+            let inverse = world.wait("s0", 2);
+            if case == "installed" {
+                assert_eq!(world.told(inverse), InstallAnswer::Clear);
+                continue;
+            }
+            assert_eq!(world.told(inverse), gate_again("s1 seq 1, which has been undone"));
+            // Its own inverse brings back what the switch has, so the setbacks end here.
+            world.take_back("s0", 2);
+            if case != "alone" {
+                world.take_back("s2", 2);
+            }
+            world.must_be_clear("s0", 3);
+            assert_eq!(unchecked_lines(&mut world), []);
+        }
+    }
+}
+
+#[test]
+fn nor_is_it_if_a_gated_change_takes_the_place_of_an_inverse_that_it_counted_on() {
+    let mut world = ring_world();
+    for switch in ["s0", "s2"] {
+        world.pass(switch, A);
+        world.confirm(switch, 1);
+    }
+    ["s0", "s2"].into_iter().for_each(|it| world.take_back(it, 1));
+    world.pass("s0", A);
+    let inverse = world.wait("s2", 2);
+    assert_eq!(world.told(inverse), gate_again("s0 seq 2, which has been undone"));
+}
+
+fn unchecked_lines(world: &mut World) -> Vec<(hopcheck_model::Name, Seq)> {
+    world.ticks(SECOND);
+    let notices = world.ledger.notices(Position(1), 0, 9).unwrap().into_iter().map(|it| it.notice);
+    let mut named = Vec::from_iter(notices.map(|it| {
+        assert!(it.unchecked);
+        (it.switch, it.seq)
+    }));
+    named.dedup();
+    named
+}
+
+/// s0's first change is installed, and its undo leaves the route to the second. So that one's inverse
+/// alters the switch, and is all that can. s1's change is pending ahead of it.
+fn finish_a_rollback(world: &mut World, is_alone: bool) {
+    for switch in ["s0", "s2"] {
+        world.pass(switch, A);
+        world.confirm(switch, 1);
+    }
+    let second = world.gate("s0", "", &[&crate::lines::forked(A)]);
+    world.fate(second).unwrap();
+    world.take_back("s0", 1);
+    world.pass("s1", A);
+    world.take_back("s0", 2);
+    (!is_alone).then(|| world.take_back("s2", 1));
+}
+
 /// With no later change, the failed one's undo is judged on the very state that the inverse leads to.
 #[test]
-fn a_rollback_that_counted_on_a_failed_change_is_unchecked_if_no_cut_has_its_state() {
+fn an_inverse_that_finishes_a_rollback_is_unchecked_if_no_cut_has_its_state() {
     for case in ["fails", "failover", "installed", "alone"] {
         let mut world = ring_world();
-        for switch in ["s0", "s2"] {
-            world.pass(switch, A);
-            world.confirm(switch, 1);
-        }
-        world.pass("s1", A);
-        world.must_be_clear("s1", 1);
-        world.take_back("s0", 1);
-        (case != "alone").then(|| world.take_back("s2", 1));
+        finish_a_rollback(&mut world, case == "alone");
         match case {
             "installed" => world.confirm("s1", 1),
             _ => world.take_back("s1", 1),
         }
         (case == "failover").then(|| world.replace_leader_after(0));
-        world.must_be_clear("s0", 2);
-        world.ticks(SECOND);
-        let notices = world.ledger.notices(Position(1), 0, 9).unwrap().into_iter();
-        let mut named = Vec::from_iter(
-            notices.map(|it| (it.notice.switch, it.notice.seq, it.notice.unchecked)),
-        );
-        named.dedup();
+        world.must_be_clear("s0", 4);
         let is_unchecked = matches!(case, "fails" | "failover");
-        assert_eq!(named, Vec::from_iter(is_unchecked.then(|| ("s0".into(), Seq(2), true))));
+        let named = Vec::from_iter(is_unchecked.then(|| ("s0".into(), Seq(4))));
+        assert_eq!(unchecked_lines(&mut world), named);
     }
+}
+
+#[test]
+#[should_panic(expected = "no verdict has its state")]
+fn known_issue_but_it_is_clear() {
+    let mut world = ring_world();
+    finish_a_rollback(&mut world, false);
+    world.take_back("s1", 1);
+    let inverse = world.wait("s0", 4);
+    assert_ne!(world.told(inverse), InstallAnswer::Clear, "no verdict has its state");
 }
 
 #[test]
@@ -300,7 +403,11 @@ fn nor_is_it_by_a_new_leader() {
 
 #[test]
 fn a_proxys_resync_ends_its_own_clear_change_and_leaves_anothers_its_time() {
-    for (meta, is_own) in [(r#""meta": {"controller":"127.0.0.1:9"},"#, true), ("", false)] {
+    for (meta, is_own) in [
+        (r#""meta": {"controller":"127.0.0.1:9","proxy":"write"},"#, true),
+        (r#""meta": {"controller":"127.0.0.1:9"},"#, false),
+        ("", false),
+    ] {
         for fails_over in [false, true] {
             let mut world = ring_world();
             let gated = world.gate("s1", meta, &[&out_of(A, "host")]);
@@ -317,6 +424,20 @@ fn a_proxys_resync_ends_its_own_clear_change_and_leaves_anothers_its_time() {
             assert_eq!(world.told(behind) == InstallAnswer::Clear, is_own);
         }
     }
+}
+
+#[test]
+fn nor_does_it_end_a_change_of_another_credential_whatever_its_meta() {
+    let mut world = ring_world();
+    let gated = world.gate("s1", r#""meta": {"proxy":"write"},"#, &[&out_of(A, "host")]);
+    world.fate(gated).unwrap();
+    world.must_be_clear("s1", 1);
+    let meta = hopcheck_model::Meta::parse(r#"{"proxy":"resync"}"#).ok();
+    world.submit(Change { meta, sender: Some("proxy".into()), ..crate::gate_blind::resync(2) });
+    world.verdict(1);
+    world.pass("s2", A);
+    let behind = world.wait("s2", 1);
+    assert!(world.still_waits(behind));
 }
 
 /// Over HTTP its sender has no verdict until every line has one.

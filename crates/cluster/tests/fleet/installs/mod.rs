@@ -4,7 +4,9 @@ mod evidence;
 mod overlaps;
 mod random;
 
-use hopcheck_cluster::message::{InstallAnswer, InstallStage, Undo};
+use std::collections::BTreeMap;
+
+use hopcheck_cluster::message::{InstallAnswer, InstallStage, Undo, UndoTerms};
 use hopcheck_cluster::{EditOutcome, PendingEdit};
 use hopcheck_model::{Change, Outcome, Position, Seq, Step, Tables};
 use hopcheck_oracle::Oracle;
@@ -16,6 +18,14 @@ use crate::ring::Ring;
 use crate::world::{TICK_US, World};
 
 const SECOND: usize = (1_000_000 / TICK_US) as usize;
+
+/// What a controller does when it undoes a change.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Sender {
+    SaysNotInstalled,
+    /// It then installs the inverse, if that is pending.
+    SaysNothing,
+}
 
 impl World {
     pub fn pass(&mut self, switch: &str, dst: &str) {
@@ -48,8 +58,26 @@ impl World {
     }
 
     fn undo(&mut self, switch: &str, seq: Seq, attempt: u64) -> PendingEdit {
-        self.leader.undo(Undo { switch: switch.into(), seq, attempt, sender: None }).unwrap()
+        self.undo_saying(Sender::SaysNotInstalled, (switch, seq), attempt)
     }
+
+    fn undo_saying(
+        &mut self,
+        said: Sender,
+        (switch, seq): (&str, Seq),
+        attempt: u64,
+    ) -> PendingEdit {
+        let undo = Undo { switch: switch.into(), seq, attempt, sender: None };
+        let terms = match said {
+            Sender::SaysNotInstalled => UndoTerms::not_installed(true),
+            Sender::SaysNothing => terms(false),
+        };
+        self.leader.undo_on_terms(undo, terms).unwrap()
+    }
+}
+
+fn terms(is_not_installed: bool) -> UndoTerms {
+    UndoTerms { may_expect_anything: true, is_not_installed, is_presumed: false }
 }
 
 pub fn gate_again(why: &str) -> InstallAnswer {
@@ -155,11 +183,16 @@ enum Deploy {
         change: Change,
         undo: PendingEdit,
     },
+    RollingBack {
+        inverse: Change,
+        ticket: usize,
+    },
 }
 
 /// Controllers, and the switches as they really are.
 struct Race {
     world: World,
+    sender: Sender,
     ring: Ring,
     oracle: Oracle,
     tables: Vec<Tables>,
@@ -169,10 +202,13 @@ struct Race {
     undone: usize,
     undoing: usize,
     faults: usize,
+    inverses: usize,
+    /// The changes whose undos have begun, by the setback that names each, with how many undos had been committed once it was.
+    setbacks: BTreeMap<String, Option<usize>>,
 }
 
 impl Race {
-    fn run(seed: u64, waits: bool) -> Self {
+    fn run(seed: u64, waits: bool, sender: Sender) -> Self {
         let (mut world, ring) = (ring_world(), Ring::new(seed));
         world.rng = rand::SeedableRng::seed_from_u64(seed);
         let mut oracle = Oracle::new(ring.network.clone());
@@ -188,6 +224,9 @@ impl Race {
             undone: 0,
             undoing: 0,
             faults: 0,
+            sender,
+            inverses: 0,
+            setbacks: BTreeMap::new(),
         };
         let mut deploys = [const { Deploy::Idle }; 5];
         for tick in 0..60 * SECOND {
@@ -225,7 +264,9 @@ impl Race {
             }),
             Deploy::Waiting { change, ticket, undone } => match &world.installs[ticket].1 {
                 None if waits => Deploy::Waiting { change, ticket, undone },
-                Some(InstallAnswer::GateAgain(_)) if waits => {
+                Some(InstallAnswer::GateAgain(why)) if waits => {
+                    let named = self.setbacks.get(why).expect("the change that it names is undone");
+                    assert!(named.is_none_or(|it| it > undone), "it was undone before: {why}");
                     assert!(self.undone + self.undoing > undone, "nothing was undone meanwhile");
                     self.gated_again += 1;
                     self.undo(change)
@@ -240,26 +281,49 @@ impl Race {
             }
             Deploy::Installing { change, .. } if world.rng.random_ratio(1, 12) => self.undo(change),
             Deploy::Installing { change, .. } => {
-                world.ask_about_install(&name(&change), change.seq, InstallStage::Installed);
-                change.ops.iter().for_each(|op| self.tables[change.switch.index()].apply(op));
-                let outcome = self.oracle.judge(&Step::from(change)).outcome();
-                self.faults += usize::from(outcome != Outcome::Safe);
                 self.installed += 1;
-                Deploy::Idle
+                self.install(change)
             }
-            Deploy::Undoing { ref undo, .. } => match undo.outcome() {
+            Deploy::Undoing { ref undo, ref change } => match undo.outcome() {
                 Some(EditOutcome::Placed(at)) if at <= world.leader.committed() => {
                     self.undone += 1;
-                    Deploy::Idle
+                    self.setbacks.insert(setback_by(change), Some(self.undone));
+                    if self.sender == Sender::SaysNotInstalled {
+                        return Deploy::Idle;
+                    }
+                    let placed = world.ledger.steps(Position(at.0 - 1)).next().unwrap().unwrap();
+                    let inverse = placed.step.changes[0].clone();
+                    let ticket = world.wait(&name(&inverse), inverse.seq.0);
+                    Deploy::RollingBack { inverse, ticket }
                 }
                 _ => deploy,
+            },
+            Deploy::RollingBack { inverse, ticket } => match &world.installs[ticket].1 {
+                None => Deploy::RollingBack { inverse, ticket },
+                Some(InstallAnswer::NotPending) => Deploy::Idle,
+                answer => {
+                    assert_eq!(*answer, Some(InstallAnswer::Clear));
+                    self.inverses += 1;
+                    self.install(inverse)
+                }
             },
         }
     }
 
+    fn install(&mut self, change: Change) -> Deploy {
+        let name = format!("s{}", change.switch.0);
+        self.world.ask_about_install(&name, change.seq, InstallStage::Installed);
+        change.ops.iter().for_each(|op| self.tables[change.switch.index()].apply(op));
+        let outcome = self.oracle.judge(&Step::from(change)).outcome();
+        self.faults += usize::from(outcome != Outcome::Safe);
+        Deploy::Idle
+    }
+
     fn undo(&mut self, change: Change) -> Deploy {
         let attempt = 1 << 50 | u64::from(change.switch.0) << 32 | change.seq.0;
-        let undo = self.world.undo(&format!("s{}", change.switch.0), change.seq, attempt);
+        let own = (&*format!("s{}", change.switch.0), change.seq);
+        let undo = self.world.undo_saying(self.sender, own, attempt);
+        self.setbacks.insert(setback_by(&change), None);
         Deploy::Undoing { change, undo }
     }
 
@@ -272,21 +336,41 @@ impl Race {
     }
 }
 
+fn setback_by(Change { switch, seq, .. }: &Change) -> String {
+    format!("its verdict counts on s{} seq {seq}, which has been undone", switch.0)
+}
+
 /// The from-scratch checker judges each install where it really happened.
 #[test]
 fn racing_controllers_that_wait_make_no_fault_whatever_becomes_of_their_installs() {
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(8, |it| it.parse().unwrap());
     let (mut installed, mut gated_again, mut faults_unless_waiting) = (0, 0, 0);
     for seed in 0..seeds {
-        let race = Race::run(seed, true);
+        let race = Race::run(seed, true, Sender::SaysNotInstalled);
         assert_eq!(race.faults, 0, "seed {seed}");
         assert_eq!(race.recorded_tables(), race.tables, "seed {seed}");
         installed += race.installed;
         gated_again += race.gated_again;
-        faults_unless_waiting += Race::run(seed, false).faults;
+        faults_unless_waiting += Race::run(seed, false, Sender::SaysNotInstalled).faults;
     }
     println!("{installed} installed, {gated_again} gated again, {faults_unless_waiting} avoided");
     // About as many are gated again as installed, since each undo can set off others.
-    assert!(installed > 110 * seeds as usize && gated_again > 0);
+    assert!(installed > 110 * seeds as usize && (1..3 * installed / 2).contains(&gated_again));
     assert!(faults_unless_waiting > 0, "these races are harmless anyway");
+}
+
+#[test]
+fn nor_do_they_if_they_undo_with_no_word_and_install_their_inverses() {
+    let seeds = std::env::var("HOPCHECK_SEEDS").map_or(8, |it| it.parse().unwrap());
+    let (mut installed, mut gated_again, mut inverses) = (0, 0, 0);
+    for seed in 0..seeds {
+        let race = Race::run(seed, true, Sender::SaysNothing);
+        assert_eq!((race.faults, race.recorded_tables()), (0, race.tables), "seed {seed}");
+        installed += race.installed;
+        gated_again += race.gated_again;
+        inverses += race.inverses;
+    }
+    println!("{installed} installed, {gated_again} gated again, {inverses} inverses");
+    assert!(installed > 110 * seeds as usize && inverses > 5 * seeds as usize);
+    assert!((1..3 * installed / 2).contains(&gated_again));
 }

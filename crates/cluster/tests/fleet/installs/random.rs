@@ -2,7 +2,10 @@
 //!
 //! The judge knows nothing of footprints or of what is pending. At each install it traces packets with the
 //! from-scratch checker, and demands that those which the change bears on go just as in its verdict's cut.
-//! An inverse is installed whatever its verdict, so only later changes and the last cut are held against it.
+//! That goes for the inverse of a confirmed change too. Any other is installed whatever has failed, so only later
+//! changes and the last cut are held against it.
+
+use std::collections::BTreeSet;
 
 use hopcheck_model::{End, Name, SwitchId, json};
 use rand::seq::IndexedRandom;
@@ -48,6 +51,10 @@ struct Tally {
 struct Run<'a> {
     seed: u64,
     world: World,
+    sender: Sender,
+    /// The changes that have been installed, and the inverses of those.
+    installed: BTreeSet<Position>,
+    regrets: BTreeSet<Position>,
     real: Oracle,
     recorded: Oracle,
     /// By position.
@@ -101,7 +108,10 @@ impl Run<'_> {
 
     fn undo(&mut self, at: Position) -> Controller {
         let (switch, change) = self.change_at(at);
-        Controller::Undoing(at, self.world.undo(&switch, change.seq, 1 << 50 | at.0))
+        Controller::Undoing(
+            at,
+            self.world.undo_saying(self.sender, (&switch, change.seq), 1 << 50 | at.0),
+        )
     }
 
     fn read_cuts(&mut self) {
@@ -119,7 +129,7 @@ impl Run<'_> {
         let (before, after) = (&self.cuts[at.0 as usize - 1], &self.cuts[at.0 as usize]);
         for (index, real) in paths_in(&self.real).into_iter().enumerate() {
             let bears_on_it = real != real_before[index] || after[index] != before[index];
-            if bears_on_it && change.meta.is_none() {
+            if bears_on_it && (change.meta.is_none() || self.regrets.contains(&at)) {
                 assert_eq!(
                     real, after[index],
                     "seed {}, {}: {change:?}",
@@ -127,6 +137,7 @@ impl Run<'_> {
                 );
             }
         }
+        self.installed.insert(at);
         self.tally.installs += 1;
         self.tally.inverses += usize::from(change.meta.is_some());
         self.tally.tunnels += usize::from(change.ops.iter().any(|it| it.rewrite().is_some()));
@@ -176,8 +187,11 @@ impl Run<'_> {
                 Regretting { at, ticket, ticks_left: left - 1 }
             }
             Regretting { at, ticket, .. } if world.installs[ticket].1.is_some() => self.undo(at),
-            Undoing(_, ref undo) => match undo.outcome() {
-                Some(EditOutcome::Placed(at)) if at <= world.leader.committed() => self.wait(at),
+            Undoing(undone, ref undo) => match undo.outcome() {
+                Some(EditOutcome::Placed(at)) if at <= world.leader.committed() => {
+                    self.regrets.extend(self.installed.contains(&undone).then_some(at));
+                    self.wait(at)
+                }
                 _ => controller,
             },
             Idle | Gating(_) | Regretting { .. } => controller,
@@ -186,7 +200,7 @@ impl Run<'_> {
 }
 
 /// A short run is all about the first tunnels to each end.
-fn try_seed(seed: u64, is_short: bool, tally: &mut Tally) {
+fn try_seed(seed: u64, is_short: bool, sender: Sender, tally: &mut Tally) {
     let (mut world, ring) = (ring_world(), Ring::new(seed));
     world.rng = rand::SeedableRng::seed_from_u64(seed);
     world.narrow_filters();
@@ -195,7 +209,9 @@ fn try_seed(seed: u64, is_short: bool, tally: &mut Tally) {
         oracle.load_all(ring.base.clone());
         oracle
     });
-    let mut run = Run { seed, world, cuts: vec![paths_in(&real)], real, recorded, ends: 0, tally };
+    let (cuts, (installed, regrets)) = (vec![paths_in(&real)], Default::default());
+    let mut run =
+        Run { seed, world, sender, installed, regrets, cuts, real, recorded, ends: 0, tally };
     let mut controllers = [const { Controller::Idle }; 5];
     let busy_ticks = if is_short { 3 * SECOND } else { BUSY_TICKS };
     for tick in 0.. {
@@ -225,10 +241,19 @@ fn try_seed(seed: u64, is_short: bool, tally: &mut Tally) {
 
 #[test]
 fn packets_go_after_each_install_as_they_did_in_the_cut_of_its_verdict() {
+    try_seeds(Sender::SaysNotInstalled);
+}
+
+#[test]
+fn so_they_do_if_senders_undo_with_no_word() {
+    try_seeds(Sender::SaysNothing);
+}
+
+fn try_seeds(sender: Sender) {
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(16, |it| it.parse().unwrap());
     let mut tally = Tally::default();
-    (0..seeds).for_each(|seed| try_seed(seed as u64, false, &mut tally));
-    (0..16 * seeds).for_each(|seed| try_seed(seed as u64, true, &mut Tally::default()));
+    (0..seeds).for_each(|seed| try_seed(seed as u64, false, sender, &mut tally));
+    (0..16 * seeds).for_each(|seed| try_seed(seed as u64, true, sender, &mut Tally::default()));
     println!("{tally:?}");
     let Tally { installs, inverses, tunnels, stalls } = tally;
     assert!(

@@ -27,7 +27,7 @@ pub struct ConfirmArgs {
 pub struct Lineage {
     /// Fail if the log has been restored since `status --lineage` printed this
     #[arg(long, value_name = "NAME", env = "HOPCHECK_LINEAGE")]
-    lineage: Option<MeantLog>,
+    pub lineage: Option<MeantLog>,
 }
 
 impl Lineage {

@@ -42,6 +42,8 @@ pub struct Args {
     #[arg(long, requires = "if_safe", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     key: Option<String>,
     #[command(flatten)]
+    log: super::installs::Lineage,
+    #[command(flatten)]
     reports: ReportFiles,
     /// The changes, one JSON object a line, or - for standard input
     changes: PathBuf,
@@ -55,11 +57,19 @@ impl Args {
         let deadline = self.deadline_ms.map(Duration::from_millis);
         let Self { dry_run, if_safe, atomic, .. } = self;
         let key = self.key.as_deref().map(Key::new);
-        let proposal = Proposal { dry_run, atomic, ungated: !if_safe, deadline, key: key.clone() };
+        let log = self.log.lineage;
         if dry_run || atomic || steps::begin(&mut input)? {
+            let proposal = Proposal { dry_run, atomic, ungated: !if_safe, deadline, key, log };
             steps::submit(&client, proposal, input, printer).await?;
         } else {
-            let options = SessionOptions { if_safe, deadline, key, ..SessionOptions::default() };
+            let options = SessionOptions {
+                if_safe,
+                deadline,
+                key,
+                log,
+                keeps_resyncs_to_their_log: true,
+                ..SessionOptions::default()
+            };
             stream(&client, options, input, printer).await?;
         }
         Ok(printer.summary()?)
