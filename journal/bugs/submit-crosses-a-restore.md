@@ -5,9 +5,9 @@
 **How it showed.** In the manual's recipe, `submit` ignored `HOPCHECK_LINEAGE`. After a restore it recorded a change that `wait` and `undo` then refused to touch.
 And an untimed resync that was unanswered when the log was lost was sent again, and ended its switch's blind spot with old tables.
 
-**Cause.** Sessions and proposals named no log, and gRPC's `Propose` passed over the header.
+**Cause.** Sessions and proposals named no log, and gRPC's `Propose` and `POST /v1/changes` passed over the header.
 
-**Fix.** `submit` takes `--lineage`, and `Propose` checks it. `submit` and the Python client keep an untimed resync to the log of its first try. A stream is bound only while one is unanswered, so a long one outlasts a restore.
+**Fix.** `submit` takes `--lineage`, and both calls check it. `submit` and the Python client keep an untimed resync to the log of its first try. A stream is bound only while one is unanswered, so a long one outlasts a restore.
 
 **Not chosen.** Refusing any log that began after the command did would cover a sender that hung before its first try. It would also refuse a resync that was started just ahead of a new cluster, or during the outage.
 

@@ -207,7 +207,7 @@ def test_an_untimed_resync_is_not_sent_again_to_a_restored_log(tmp_path: Path) -
         return {"switch": switch, "seq": 9, "resync": True, "after": {"spine1": 1}, "ops": ops}
 
     (tmp_path / "resync.jsonl").write_text(json.dumps(resync("tor1")))
-    submit = [HOPCHECK, "submit", "--server", cluster.server, tmp_path / "resync.jsonl"]
+    submit = [HOPCHECK, "submit", "--server", cluster.server, f"{tmp_path}/resync.jsonl"]
     with ThreadPoolExecutor() as pool, Client(cluster.server) as client:
         with cluster.running():
             cluster.load()
@@ -220,7 +220,7 @@ def test_an_untimed_resync_is_not_sent_again_to_a_restored_log(tmp_path: Path) -
         shutil.rmtree(tmp_path / "cluster/log1")
         cluster.run("log", "restore", *config, "--name", "log1", "saved")
         with cluster.running(), Client(cluster.server) as fresh:
-            fresh.submit([{**resync("spine1"), "seq": 1, "after": {}}])
+            fresh.submit([resync("spine1") | {"seq": 1, "after": {}}])
             assert "restored" in command.communicate(timeout=PATIENCE_S)[1]
             with pytest.raises(Rejected, match="restored"):
                 call.result()

@@ -185,7 +185,7 @@ class Client:
         )
         # Each step has the whole deadline, which the gateway keeps.
         has_steps = not atomic and any("step" in it for it in changes[:1])
-        # In a restored log it would end a blind spot, though the lost one may have had later changes.
+        # It would end a restored log's blind spot, though later changes may have been lost.
         has_resync = any(it.get("resync") and it.get("time_us") is None for it in changes)
         size = _GATED_LINES if is_sliced else max(len(changes), 1)
         verdicts = [] if verdicts is None else verdicts
@@ -195,7 +195,7 @@ class Client:
                 query = {**flags, **once, "sending": _attempt(), "offset": offset or None}
                 path = _path("changes", deadline_ms=deadline_ms, **query)
                 body = _body(changes[offset : offset + size])
-                own = log or (Log() if is_gated or has_resync else None)
+                own = log or (Log(is_the_first=has_resync) if is_gated or has_resync else None)
                 verdicts += self._gateways.fetch(
                     "POST", path, body, until, lambda it: _verdicts(it, atomic), own, has_steps
                 )

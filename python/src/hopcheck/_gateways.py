@@ -52,6 +52,8 @@ class Log:
     """Ties calls to one log, since a restore gives `seq`s out again."""
 
     name: str | None = None
+    # With no name, it is the log of the first try, and not whichever answers.
+    is_the_first: bool = False
 
 
 class _Outdone(Interrupted):
@@ -125,9 +127,10 @@ class Gateways:
         """
         grace_s = len(body or b"") * _GRACE_A_BYTE_S
         log = meant.name if meant else None
+        stays = (method != "GET" and path.startswith(_ALTERING)) or (meant and meant.is_the_first)
         while True:
             try:
-                if not log and method != "GET" and path.startswith(_ALTERING):
+                if not log and stays:
                     log = self._followed_log(until)
                 with self.open(method, path, body, until, grace_s, log, may_overrun) as response:
                     if meant and not meant.name:

@@ -79,6 +79,7 @@ pub(super) async fn submit(
         true => super::oversize::read_reports(request.into_body(), &peer).await?,
         false => read(Bytes::from_request(request, &()).await, &peer).await?,
     };
+    peer.check_meant_log().await?;
     // A line's id makes it known when it comes again, so blank lines mustn't count.
     let (offset, count) = (u64::from(options.offset), changes.len());
     let renumbered = changes.iter_mut().zip(offset + 1..);
