@@ -110,8 +110,12 @@ impl Router {
         routes.flat_map(|it| &it.hops).filter_map(|it| Some((it.interface, it.gateway?)))
     }
 
+    pub fn name_of(&self, index: u32) -> Option<&Name> {
+        self.names.interfaces.get(&index)
+    }
+
     pub fn is_up(&self, index: u32) -> bool {
-        let name = self.names.interfaces.get(&index);
+        let name = self.name_of(index);
         name.and_then(|it| self.interfaces().interfaces.get(it)).is_some_and(|it| !it.is_down)
     }
 

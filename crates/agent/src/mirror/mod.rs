@@ -180,6 +180,15 @@ impl Mirror {
             || self.pending.has_a_torn_change(time_us)
     }
 
+    /// The writes that are about to be handled are no installs, although they may have the pending values.
+    pub fn handle_lost_carrier(&mut self, ops: &[Op], time_us: i64) {
+        for (key, op) in ops.iter().filter_map(|op| Some((Key::of(op)?, op))) {
+            if self.pending.value_of(&key).is_some_and(|it| it.1 == op) {
+                self.pending.note_value_reasserted(&key, time_us);
+            }
+        }
+    }
+
     /// Takes what the router has done by this time, which may be nothing. `has_new_rules` says that
     /// its rules have changed, even if no filter has.
     pub fn handle_written(&mut self, ops: Vec<Op>, has_new_rules: bool, time_us: i64) -> Reports {

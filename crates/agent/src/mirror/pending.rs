@@ -161,7 +161,7 @@ impl PendingValues {
         }
     }
 
-    fn value_of(&self, key: &Key) -> Option<(Seq, &Op)> {
+    pub fn value_of(&self, key: &Key) -> Option<(Seq, &Op)> {
         self.writers.get(key).map(|seq| (*seq, &self.changes[seq].values[key].op))
     }
 

@@ -46,6 +46,8 @@ pub struct Observation {
     pub ops: Vec<Op>,
     /// The router's rules have changed, even if no filter has.
     pub has_new_rules: bool,
+    /// Ports go down in it, and nobody has shut any of those.
+    pub has_lost_carrier: bool,
 }
 
 pub type Observations = Sender<Observation>;
@@ -76,6 +78,8 @@ pub struct Observer {
     forget: Option<mpsc::Sender<Forget>>,
     /// The failed neighbours that have been a route's next hop since they failed. That route may come back.
     dead_gateways: BTreeSet<Neighbour>,
+    /// The interfaces whose last message said that they were shut.
+    shut: BTreeSet<u32>,
     listener: Option<(Neighbours, Observations)>,
     /// As the listener has been told, and up to when.
     tables: Tables,
@@ -104,6 +108,7 @@ impl Observer {
             polled,
             forget: None,
             dead_gateways: BTreeSet::new(),
+            shut: BTreeSet::new(),
             listener: None,
             tables: Tables::default(),
             told_at: Instant::now(),
@@ -205,10 +210,9 @@ impl Observer {
                             (event, _) => event,
                         };
                         if let Some(KernelEvent::Reconfigured(it)) = &event
-                            && let (Some(index), Some(LinkState::Shut | LinkState::NoCarrier)) =
-                                (it.interface, it.link)
+                            && let (Some(index), Some(link)) = (it.interface, it.link)
                         {
-                            self.forget(Forget::Link(index));
+                            self.note_link(index, link);
                         }
                         batch.extend(event.map(|it| (at, ObservedEvent::Kernel(it))));
                     }
@@ -236,6 +240,16 @@ impl Observer {
             batch.pop_front().into_iter().try_for_each(|it| self.apply(it))?;
         }
         Ok(())
+    }
+
+    fn note_link(&mut self, index: u32, link: LinkState) {
+        match link {
+            LinkState::Shut => self.shut.insert(index),
+            _ => self.shut.remove(&index),
+        };
+        if link != LinkState::Up {
+            self.forget(Forget::Link(index));
+        }
     }
 
     fn forget(&self, what: Forget) {
@@ -415,7 +429,22 @@ impl Observer {
         ops.iter().for_each(|op| self.tables.apply(op));
         self.told_at = self.told_at.max(at);
         let has_new_rules = std::mem::take(&mut self.has_new_rules);
-        self.pass_on(Observation { since: None, at, ops, has_new_rules });
+        self.pass_on(self.observation((None, at), ops, has_new_rules));
+    }
+
+    fn observation(
+        &self,
+        (since, at): (Option<Instant>, Instant),
+        ops: Vec<Op>,
+        has_new_rules: bool,
+    ) -> Observation {
+        let downed = ops.iter().filter_map(|op| match op {
+            Op::SetPort { port, up: false } => Some(port),
+            _ => None,
+        });
+        let is_shut = |port| self.shut.iter().any(|&it| self.router.name_of(it) == Some(port));
+        let has_lost_carrier = downed.clone().next().is_some() && !downed.clone().any(is_shut);
+        Observation { since, at, ops, has_new_rules, has_lost_carrier }
     }
 }
 

@@ -51,14 +51,9 @@ impl Observer {
             let ends = Vec::from_iter(ops.extract_if(.., |it| doubts.contains(it)));
             // So that the rest gets a firm verdict.
             if !ends.is_empty() {
-                self.pass_on(Observation {
-                    since: since.take(),
-                    at,
-                    ops: ends,
-                    has_new_rules: false,
-                });
+                self.pass_on(self.observation((since.take(), at), ends, false));
             }
-            self.pass_on(Observation { since, at, ops, has_new_rules });
+            self.pass_on(self.observation((since, at), ops, has_new_rules));
         }
     }
 }

@@ -16,6 +16,8 @@ pub struct Observed {
     pub ops: Vec<Op>,
     /// Its rules have changed, even if no filter has.
     pub has_new_rules: bool,
+    /// So it may only look like an install, and be undone once the carrier is back.
+    pub has_lost_carrier: bool,
 }
 
 impl Observed {
@@ -79,6 +81,7 @@ impl UnsentChanges {
         second.merged_since_us =
             first.merged_since_us.or(first.undated_since_us).or(Some(first.observed.time_us));
         second.observed.has_new_rules |= first.observed.has_new_rules;
+        second.observed.has_lost_carrier |= first.observed.has_lost_carrier;
         for op in first.observed.ops.into_iter().chain(std::mem::take(&mut second.observed.ops)) {
             self.waiting_ops -= 1;
             self.merged.extend(Key::of(&op).map(|key| (key, op)));

@@ -234,7 +234,7 @@ impl Reporter {
             return;
         }
         let UnsentChange {
-            observed: Observed { time_us, mut ops, has_new_rules },
+            observed: Observed { time_us, mut ops, has_new_rules, has_lost_carrier },
             merged_since_us,
             undated_since_us,
             ..
@@ -270,6 +270,9 @@ impl Reporter {
                 Some(key) => key.value_in(self.mirror.router()) != *op,
             };
             ops.retain(is_news);
+        }
+        if has_lost_carrier {
+            self.mirror.handle_lost_carrier(&ops, time_us);
         }
         let reports = self.mirror.handle_written(ops, has_new_rules, time_us);
         self.send_reports(reports);

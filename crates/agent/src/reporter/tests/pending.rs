@@ -158,7 +158,7 @@ fn an_install_that_is_read_late_takes_no_seq_unless_its_pieces_are_for_the_same_
         let ops = [&[added(1)], rest].concat();
         let (seq, since_us) = (scene.gate(&ops), scene.now_us);
         scene.now_us += 300_000;
-        let observed = Observed { time_us: scene.now_us, ops, has_new_rules: false };
+        let observed = Observed { time_us: scene.now_us, ops, ..Observed::default() };
         scene.reporter.handle_undated(since_us, observed);
         assert_eq!(scene.settle().len(), reports);
         // It may have been installed just now, so the cluster mustn't date it earlier.

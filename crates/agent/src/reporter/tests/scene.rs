@@ -90,7 +90,12 @@ impl Scene {
 
     pub fn observe(&mut self, ops: Vec<Op>, has_new_rules: bool) {
         self.now_us += 100;
-        self.reporter.handle_observed(Observed { time_us: self.now_us, ops, has_new_rules });
+        self.reporter.handle_observed(Observed {
+            time_us: self.now_us,
+            ops,
+            has_new_rules,
+            has_lost_carrier: false,
+        });
     }
 
     /// The router does this.

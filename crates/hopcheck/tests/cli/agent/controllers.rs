@@ -242,3 +242,30 @@ fn the_far_end_of_a_link_is_not_reported_on_top_of_the_plan_that_shuts_it() {
     });
     assert!(!trace.stdout.contains("no_live_port"), "the router never had this black hole");
 }
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_lost_carrier_is_not_the_install_of_a_shut() {
+    for shut_on in ["r2", "r1"] {
+        let mut pair = Pair::imported("");
+        pair.start_agent(PATIENT);
+        let shut = json!({"op": "set_port", "port": "up2", "up": false});
+        let line = json!({"switch": "r1", "ops": [shut], "expect": [{"kind": "black_hole"}]});
+        let seq = eventually("the gate passes it", || {
+            let answer = pair.cluster.run("submit", &["--if-safe", "-"], &line.to_string());
+            Some(answer.json().remove(0)).filter(|it| it["recorded"] == true)?["seq"].as_u64()
+        });
+        let is_pending = || pair.cluster.run("wait", &["r1", &seq.to_string()], "").code == 0;
+        assert!(is_pending());
+        pair.sh(shut_on, "ip link set up2 down");
+        if shut_on == "r1" {
+            eventually("the agent confirms it", || (!is_pending()).then_some(()));
+            continue;
+        }
+        eventually("the kernel has noticed", || {
+            pair.sh("r1", "ip link show up2").contains("NO-CARRIER").then_some(())
+        });
+        pair.until_all_is_reported();
+        assert!(is_pending());
+    }
+}
