@@ -117,8 +117,9 @@ fn walk_audit(
     let own = own.ok_or("its step isn't in the history")?;
     let is_ground = |it: &Notice| {
         let is_own = (&it.switch, it.seq, it.edit) == (&audit.switch, audit.seq, audit.edit);
-        is_own && (it.unchecked || it.expired)
-            || it.others > 0 && it.position >= history.entries[own].position
+        let covers =
+            |&[first, last]: &[_; 2]| (first..=last).contains(&history.entries[own].position);
+        is_own && (it.unchecked || it.expired) || it.other_positions.iter().any(covers)
     };
     if !history.notices.iter().any(|it| is_ground(it.1)) {
         return Err("no line says that its step is unchecked".into());
