@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::{Model, folder};
 
 /// Each host has these addresses on `p` and `eth0`, and these routes. `more` are other files.
-fn hosts(all: &[(&str, &str, &str)], more: &[(&str, &str)]) -> Model {
+pub fn hosts(all: &[(&str, &str, &str)], more: &[(&str, &str)]) -> Model {
     let mut files = Vec::new();
     for (number, (name, address, routes)) in (1..).zip(all) {
         let interfaces = format!(

@@ -6,6 +6,7 @@ use serde_json::json;
 
 use crate::Model;
 use crate::by_hand::via;
+use crate::cabling::hosts;
 use crate::gateways::{edited, edited_dumps};
 
 const ACROSS: &str = "a 10.9.2.7";
@@ -193,4 +194,27 @@ fn what_nft_would_obey_and_no_listing_has_is_refused() {
         let dumps = edited_dumps(&[], &[("a/nft.json", &listing)]);
         assert_eq!(import(Format::Linux, &[dumps.path()]).is_err(), is_refused, "{object}");
     }
+}
+
+#[test]
+fn an_interface_on_a_lan_goes_down_and_up_with_its_ports_for_the_neighbours() {
+    let a = ("a", "10.0.0.1/24", "10.9.2.0/24 via 10.0.0.2 dev p");
+    let lan = || hosts(&[a, ("b", "10.0.0.2/24", ""), ("c", "10.0.0.3/24", "")], &[]);
+    lan().expect(&[(ACROSS, "delivered b:lan")]);
+    let half_shut = || lan().after_on("a", &port("p", false));
+    half_shut().expect(&[(ACROSS, "unknown")]);
+    let shut = || half_shut().after_on("a", &port("p (to b p)", false));
+    shut().expect(&[(ACROSS, "no_live_port a")]);
+    shut().after_on("a", &port("p", true)).expect(&[(ACROSS, "unknown")]);
+}
+
+#[test]
+fn a_subinterface_goes_down_with_its_parent() {
+    let interfaces = "1: p: <UP,LOWER_UP>\n inet 10.0.0.1/24\n2: p.7@p: <UP,LOWER_UP>\n inet 10.7.0.1/24";
+    let routes = "10.0.0.0/24 dev p\n10.7.0.0/24 dev p.7";
+    let files = [("a/interfaces.txt", interfaces), ("a/routes.txt", routes)];
+    let shut = |name| Model::new(Format::Linux, &files).after_on("a", &port(name, false));
+    shut("p").expect(&[("a 10.7.0.9", "unknown")]);
+    shut("p").after_on("a", &port("p.7", false)).expect(&[("a 10.7.0.9", "no_live_port a")]);
+    shut("p.7").expect(&[("a 10.0.0.9", "delivered a:p")]);
 }

@@ -340,3 +340,39 @@ fn a_proposal_that_sends_a_rack_out_of_a_management_port_is_refused() {
     cluster.kill(&cluster.leader());
     refused(&cluster, 4, &stray);
 }
+
+#[test]
+fn a_deny_that_would_stop_neighbour_discovery_does_not_pass() {
+    let cluster = Cluster::fabric(&[]);
+    let declare = |switch, own: &str| {
+        let all = json!([
+            {"name": "h", "addresses": ["10.1.1.1/24", own]},
+            {"name": "up1", "addresses": ["10.2.0.1/31", "fe80::1/64"]}]);
+        change(switch, 0, &[json!({"op": "set_interfaces", "interfaces": all})])
+    };
+    let base = crate::harness::base()
+        + &declare("tor1", "2001:db8:1::1/64")
+        + &declare("tor2", "fe80::2/64");
+    cluster.run("load", &["-"], &base).exits(0);
+    std::fs::write(cluster.dir.path().join("base.jsonl"), base).unwrap();
+    for (switch, port, matching, stops_it) in [
+        ("tor1", "h", json!({"proto": 58}), true),
+        ("tor1", "up1", json!({"proto": 58}), true),
+        ("tor1", "h", json!({"src": "2001:db8::/32"}), true),
+        ("tor1", "h", json!({"dst": "ff00::/8"}), true),
+        ("tor1", "up1", json!({"src": "2001:db8::/32"}), false),
+        ("tor1", "h", json!({"proto": 58, "dst": "2001:db8:2::/64"}), false),
+        ("tor1", "h", json!({"proto": 6}), false),
+        // It has no IPv6 to lose.
+        ("tor2", "h", json!({"proto": 58}), false),
+    ] {
+        let deny = json!({"op": "set_filter", "id": "f", "priority": 9, "ports": [port], "match": matching, "action": "deny"});
+        let line = change(switch, 1, &[deny]);
+        let files = ["check", "--network", "network.json", "--base", "base.jsonl", "-"];
+        let checked = Run::new(cluster.dir.path(), &files, &line);
+        for (run, status) in [(checked, 3), (gate(&cluster, &["--dry-run"], &[line]), 2)] {
+            let run = run.exits(if stops_it { status } else { 0 });
+            assert_eq!(run.stdout.contains("neighbour discovery"), stops_it, "{}", run.stdout);
+        }
+    }
+}
