@@ -1,5 +1,7 @@
-//! Proposals that send the network's traffic out of a management port. It is an edge port, so they
-//! would pass as deliveries, though it reaches only its own subnet.
+//! Proposals that the tables would pass, and a switch's interfaces show to be wrong.
+//!
+//! A management port is an edge port, so traffic that is sent out of it would count as delivered,
+//! though it reaches only its own subnet. And a deny can stop a port's neighbour discovery.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,7 +28,7 @@ impl PortRoles {
         let ports = &network.switch(change.switch).ports;
         let mut all = change.ops.iter().filter_map(exits).flat_map(PortSet::iter);
         all.any(|it| ports.get(it) == Some(&Port::Edge))
-            || change.ops.iter().any(|op| group_of(op).is_some())
+            || change.ops.iter().any(|op| group_of(op).is_some() || matches!(op, Op::SetFilter(_)))
     }
 
     /// Whether there is anything to [`Self::learn`] from it.
@@ -61,8 +63,24 @@ impl PortRoles {
         let mut own = self.for_changes(std::slice::from_ref(change));
         change.ops.iter().for_each(|op| own.learn(change.switch, op));
         own.0.get(&change.switch).map_or(Ok(()), |it| it.check(change, network))?;
+        if let Some((index, problem)) = own.stopped_discovery(change, network) {
+            return Err(Malformed::new(&format!("ops[{index}]"), problem));
+        }
         change.ops.iter().for_each(|op| self.learn(change.switch, op));
         Ok(())
+    }
+
+    /// The operation that would stop neighbour discovery, if one would, and why it can't be judged.
+    pub fn stopped_discovery(&self, change: &Change, network: &Network) -> Option<(usize, String)> {
+        let interfaces = &self.0.get(&change.switch)?.interfaces;
+        change.ops.iter().enumerate().find_map(|(index, op)| {
+            let Op::SetFilter(filter) = op else { return None };
+            let problem = format!(
+                "it would stop neighbour discovery on {:?}, and with that the port's IPv6 in both directions; name a protocol or addresses that leave it out, or use `hopcheck agent --propose`",
+                filter.stops_discovery(interfaces, network)?.name
+            );
+            Some((index, problem))
+        })
     }
 
     /// A switch may have very many groups, so only those that the changes use are copied.

@@ -4,6 +4,7 @@
 //! ports are as they were dumped. A premise says how far those may change. One that holds has no
 //! effect at all, and one that is broken stands for an unmodelled rule.
 
+mod carried;
 mod exits;
 mod flush;
 mod lowered;
@@ -287,7 +288,9 @@ impl Premises {
     ) -> Vec<Unmodelled> {
         let (down, own) = of(switch);
         let is_broken = |premise: &&Arc<Premise>| {
-            let Claim::Port { port, up } = &premise.claim else { return false };
+            let Claim::Port { port, up } = &premise.claim else {
+                return premise.is_broken_by_shuts(down);
+            };
             *up == down.contains(port) || *up && is_cut((network, switch), port, &of)
         };
         own.of_ports.values().filter(is_broken).map(|it| it.rule(Match::ANY, None)).collect()

@@ -83,6 +83,7 @@ impl Device {
         premises::of_ports(self, around, &mut tables);
         premises::of_multipath(self, around, &mut tables);
         premises::of_flushes(self, around, &mut tables);
+        premises::of_carried_ports(self, around, &mut tables);
         let is_interdependent = filters_follow_routes
             || checks_exits
             || tables.premises.bear_on_sources()

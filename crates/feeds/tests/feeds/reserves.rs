@@ -210,7 +210,8 @@ fn an_interface_on_a_lan_goes_down_and_up_with_its_ports_for_the_neighbours() {
 
 #[test]
 fn a_subinterface_goes_down_with_its_parent() {
-    let interfaces = "1: p: <UP,LOWER_UP>\n inet 10.0.0.1/24\n2: p.7@p: <UP,LOWER_UP>\n inet 10.7.0.1/24";
+    let interfaces =
+        "1: p: <UP,LOWER_UP>\n inet 10.0.0.1/24\n2: p.7@p: <UP,LOWER_UP>\n inet 10.7.0.1/24";
     let routes = "10.0.0.0/24 dev p\n10.7.0.0/24 dev p.7";
     let files = [("a/interfaces.txt", interfaces), ("a/routes.txt", routes)];
     let shut = |name| Model::new(Format::Linux, &files).after_on("a", &port(name, false));

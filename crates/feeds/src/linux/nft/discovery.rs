@@ -3,9 +3,8 @@
 //! The chains are read once for each [`Message`], with the fields that it fixes as constants.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 
-use hopcheck_model::{Action, Family, Match, Name, Prefix, Stage};
+use hopcheck_model::{Action, Family, Match, Name, Prefix, Stage, discovery_header};
 use serde_json::Value;
 
 use super::matching::NftComparison;
@@ -111,31 +110,13 @@ impl Message {
     /// Those that arrive by a port, or that the router sends by it.
     fn headers(self, port: &Interface, arrives: bool) -> Vec<Match> {
         let own = port.addresses.iter().filter(|it| it.subnet.family() == self.family);
-        let header = |ip: IpAddr, subnet: Prefix| {
-            // An unnumbered port's neighbour may have any address.
-            let (own, other) =
-                (host(ip), if subnet == host(ip) { Prefix::all(self.family) } else { subnet });
-            let (src, dst) = if arrives { (other, own) } else { (own, other) };
-            let (dst, any) = match (self.family, self.is_question) {
-                (Family::V4, _) => (dst, Match::ANY),
-                (Family::V6, true) => {
-                    (solicited_nodes(), Case::protocol(ICMPV6).condition.matching)
-                }
-                (Family::V6, false) => (dst, Case::protocol(ICMPV6).condition.matching),
-            };
-            Match { src: Some(src.into()), dst: Some(dst.into()), ..any }
-        };
-        own.map(|it| header(it.ip, it.subnet)).collect()
+        own.map(|it| discovery_header((it.ip, it.subnet), arrives, self.is_question)).collect()
     }
 }
 
 /// Those of IPv6's questions, or of its answers, that arrive by a port, or that the router sends by it.
 pub fn discovery_headers(port: &Interface, arrives: bool, is_question: bool) -> Vec<Match> {
     Message { family: Family::V6, is_question }.headers(port, arrives)
-}
-
-fn solicited_nodes() -> Prefix {
-    Prefix::new(Family::V6, 0xff02 << 112 | 0x1_ff00_0000, 104)
 }
 
 /// Declares each port unmodelled for the families in which a chain may keep its neighbours from being found.

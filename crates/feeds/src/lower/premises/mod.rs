@@ -167,6 +167,22 @@ pub(super) fn of_flushes(device: &Device, around: &Surroundings, tables: &mut Ta
     }
 }
 
+/// A subinterface goes down with those beneath it. An interface and its parts go down together.
+pub(super) fn of_carried_ports(device: &Device, around: &Surroundings, tables: &mut Tables) {
+    for (port, own) in device.ports().filter(|it| around.has_port(it.0)) {
+        let beneath = |name: &&Name| device.interfaces.get(*name)?.parent.as_ref();
+        let parents =
+            std::iter::successors(own.parent.as_ref(), beneath).take(device.interfaces.len());
+        let wholes = own.part_of.iter().flat_map(|whole| [(port, whole), (whole, port)]);
+        for (port, other) in parents.map(|it| (port, it)).chain(wholes) {
+            let premise = Premise::of_carried(port, other);
+            if around.has_port(other) && !premise.is_broken_by_shuts(&tables.down) {
+                tables.apply(&Op::SetPremise(premise.into()));
+            }
+        }
+    }
+}
+
 /// A port that is down gets a premise too if the far end of its link has one in any folder. That
 /// tells it from a port that was shut by hand, whose far end no dump has followed.
 pub(crate) fn watch_far_ends(dumps: &mut [BTreeMap<Name, Device>], links: &BTreeSet<[LinkEnd; 2]>) {

@@ -1,7 +1,7 @@
 //! `hopcheck check`.
 
+use super::by_hand::ByHand;
 use super::checker::Method;
-use super::earlier_imports::BesideEarlierImports;
 use super::{Checker, History, StateFiles};
 use crate::output::{Plain, Printer, ReportFiles, progress};
 use hopcheck_model::input::Input;
@@ -30,7 +30,7 @@ impl Args {
         let network = self.state.read_network()?;
         let input = Input::open(&self.changes)?;
         printer.report_to(&self.reports)?;
-        let checker = &mut BesideEarlierImports::new(self.method.checker(&network));
+        let checker = &mut ByHand::new(self.method.checker(&network), network.clone());
         self.state.load(&network, checker)?;
         if self.state.intents.is_some() {
             name_broken_intents(checker);

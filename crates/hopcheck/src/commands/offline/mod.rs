@@ -1,9 +1,9 @@
 //! The commands that work on files, in one process.
 
 mod audit;
+mod by_hand;
 mod check;
 mod checker;
-mod earlier_imports;
 mod history;
 mod plan;
 mod state;

@@ -1,28 +1,36 @@
-//! Leaves a change by hand `unknown` on a switch that an earlier release imported.
+//! Leaves a change by hand `unknown` where the tables can't show what it does: on a switch that an
+//! earlier release imported, or if it stops neighbour discovery.
+
+use std::sync::Arc;
 
 use hopcheck_engine::Audit;
-use hopcheck_model::{EarlierImports, Judgement, Op, Reason, Step, SwitchId};
+use hopcheck_model::{EarlierImports, Judgement, Network, Op, PortRoles, Reason, Step, SwitchId};
 
 use super::Checker;
 
-pub struct BesideEarlierImports {
+pub struct ByHand {
     checker: &'static mut dyn Checker,
+    network: Arc<Network>,
     imports: EarlierImports,
+    roles: PortRoles,
 }
 
-impl BesideEarlierImports {
-    pub fn new(checker: &'static mut dyn Checker) -> Self {
-        Self { checker, imports: EarlierImports::default() }
+impl ByHand {
+    pub fn new(checker: &'static mut dyn Checker, network: Arc<Network>) -> Self {
+        Self { checker, network, imports: EarlierImports::default(), roles: PortRoles::default() }
     }
 
-    fn learn(&mut self, step: &Step) {
-        step.ops().for_each(|(switch, op)| self.imports.learn(switch, op));
+    fn learn<'a>(&mut self, ops: impl Iterator<Item = (SwitchId, &'a Op)>) {
+        for (switch, op) in ops {
+            self.imports.learn(switch, op);
+            self.roles.learn(switch, op);
+        }
     }
 }
 
-impl Checker for BesideEarlierImports {
+impl Checker for ByHand {
     fn load(&mut self, switch: SwitchId, ops: &[Op]) {
-        ops.iter().for_each(|op| self.imports.learn(switch, op));
+        self.learn(ops.iter().map(|op| (switch, op)));
         self.checker.load(switch, ops);
     }
 
@@ -31,15 +39,18 @@ impl Checker for BesideEarlierImports {
     }
 
     fn apply(&mut self, step: &Step) {
-        self.learn(step);
+        self.learn(step.ops());
         self.checker.apply(step);
     }
 
     fn judge(&mut self, step: &Step) -> Judgement {
         // A timed change is a switch's own report.
         let mut by_hand = step.changes.iter().filter(|it| it.time_us.is_none());
-        let detail = by_hand.find_map(|it| self.imports.doubt(it)).map(String::from);
-        self.learn(step);
+        let detail = by_hand.find_map(|it| {
+            let stopped = || self.roles.stopped_discovery(it, &self.network).map(|it| it.1);
+            self.imports.doubt(it).map(String::from).or_else(stopped)
+        });
+        self.learn(step.ops());
         let judgement = self.checker.judge(step);
         if detail.is_none() {
             return judgement;
