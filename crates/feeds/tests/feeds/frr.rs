@@ -3,6 +3,7 @@
 use hopcheck_feeds::Format;
 use serde_json::{Value, json};
 
+use crate::by_hand::via;
 use crate::reserves::delete;
 use crate::{Model, with};
 
@@ -150,5 +151,25 @@ fn deleting_a_route_is_in_doubt_if_another_waits_in_the_rib() {
         let dumped = Model::new(Format::Frr, &files);
         dumped.expect(&[("r 10.1.0.1", BY_B)]);
         dumped.after_on("r", &delete("10.1.0.0/16")).expect(&[("r 10.1.0.1", wanted)]);
+    }
+}
+
+#[test]
+fn a_recursive_route_is_in_doubt_once_the_route_to_its_gateway_moves() {
+    let gateway = json!({"ip": "10.9.0.1", "active": true, "recursive": true});
+    let routes = json!({
+        "10.1.0.0/16": [entry(json!({"nexthops": [gateway, hop("b", json!({}))]}))],
+        "10.2.0.0/16": [entry(json!({"prefix": "10.2.0.0/16"}))],
+        "10.9.0.0/24": [entry(json!({"prefix": "10.9.0.0/24"}))]});
+    let files = [("r/routes.json", &*routes.to_string()), ("r/interfaces.txt", INTERFACES)];
+    for (ops, wanted) in [
+        ([via("10.9.0.0/24", &["a"])], "unknown"),
+        ([via("10.9.0.1/32", &["a"])], "unknown"),
+        (delete("10.9.0.0/24"), "unknown"),
+        ([via("10.9.0.2/32", &["a"])], BY_B),
+        ([via("10.1.0.0/16", &["a"])], BY_A),
+    ] {
+        let after = Model::new(Format::Frr, &files).after_on("r", &ops);
+        after.expect(&[("r 10.1.0.1", wanted), ("r 10.2.0.1", BY_B)]);
     }
 }

@@ -3,6 +3,7 @@
 use hopcheck_feeds::Format;
 
 use crate::Model;
+use crate::by_hand::via;
 
 fn switch(flows: &str, groups: &str) -> Model {
     let ports = " 1(a): addr:0\n state: LIVE\n 2(b): addr:0\n state: 0\n 3(c): addr:0\n state: LIVE
@@ -253,4 +254,22 @@ fn a_cable_finds_a_port_whose_name_is_cut_or_is_refused_if_several_fit() {
     assert!(links(cut, whole).unwrap_err().to_string().contains("patch-br-int-to (2)"));
     assert_eq!(links(cut, "patch-br-int-to (1)").unwrap(), ["s:patch-br-int-to t:p"]);
     assert_eq!(links(cut, "patch-br-int-to (2)").unwrap(), ["s:patch-br-int-to (2) t:p"]);
+}
+
+#[test]
+fn a_route_by_hand_is_in_doubt_where_filters_have_a_copy_of_the_routes() {
+    let routes = " table=1, priority=24,ip,nw_dst=10.2.0.0/24 actions=output:2
+ table=1, priority=24,ip,nw_dst=10.3.0.0/24 actions=group:1";
+    let group = " group_id=1,type=select,bucket=actions=output:2,bucket=actions=output:3";
+    for (first, dst, wanted) in [
+        ("set_field:10->ip_dscp,", "10.2.0", "unknown"),
+        ("set_field:10->ip_dscp,", "10.4.0", "unknown"),
+        ("", "10.3.0", "unknown"),
+        ("", "10.2.0", "delivered s:c"),
+        ("", "10.4.0", "delivered s:c"),
+    ] {
+        let flows = format!(" priority=5,ip actions={first}goto_table:1\n{routes}");
+        let after = switch(&flows, group).after_on("s", &[via(&format!("{dst}.0/24"), &["c"])]);
+        after.expect(&[(&format!("s:b {dst}.1"), wanted)]);
+    }
 }

@@ -376,3 +376,14 @@ fn a_deny_that_would_stop_neighbour_discovery_does_not_pass() {
         }
     }
 }
+
+#[test]
+fn the_gate_passes_no_pipe_that_is_empty() {
+    let cluster = Cluster::fabric(&[]);
+    for flags in [&["--if-safe"][..], &["--if-safe", "--atomic"]] {
+        assert!(gate(&cluster, flags, &[]).exits(2).stderr.contains("no changes"));
+    }
+    gate(&cluster, &[], &[]).exits(0);
+    std::fs::write(cluster.dir.path().join("none.jsonl"), "").unwrap();
+    cluster.run("submit", &["--if-safe", "none.jsonl"], "").exits(0);
+}

@@ -109,3 +109,22 @@ fn the_api_records_a_step_whole_or_not_at_all() {
     cluster.change_leader();
     assert_eq!(post(&cluster, "changes", &changes), recorded);
 }
+
+#[test]
+fn the_same_change_of_one_switch_after_another_makes_two_steps() {
+    let dir = tempfile::tempdir().unwrap();
+    for (day, counts) in [[0, 0], [1, 0], [1, 1], [2, 2]].into_iter().enumerate() {
+        for (switch, count) in ["a", "b"].into_iter().zip(counts) {
+            let own = dir.path().join(day.to_string()).join(switch);
+            std::fs::create_dir_all(&own).unwrap();
+            let routes = (0..=count).map(|it| format!("10.9.{it}.0/24 dev lan\n"));
+            std::fs::write(own.join("interfaces.txt"), "2: lan: <UP,LOWER_UP>").unwrap();
+            std::fs::write(own.join("routes.txt"), String::from_iter(routes)).unwrap();
+        }
+    }
+    Run::new(dir.path(), &["import", "linux", "--out", ".", "0", "1", "2", "3"], "").exits(0);
+    let lines = std::fs::read_to_string(dir.path().join("changes.jsonl")).unwrap();
+    let steps =
+        Vec::from_iter(lines.lines().map(|it| it.parse::<Value>().unwrap()["step"].clone()));
+    assert_eq!(Vec::from_iter(steps.chunk_by(|a, b| a == b).map(<[_]>::len)), [1, 1, 2]);
+}

@@ -149,6 +149,10 @@ fn whatever_loses_the_pings_is_not_taken_to_deliver_them() {
     start_agents(&mut lab, &ROUTERS);
     let (dst, selector) = ("10.1.2.10", "src 10.1.1.0/24 dst 10.1.2.0/24 dir fwd");
     let mirror = "protocol ip u32 match ip dst 10.1.2.10 action mirred egress redirect dev eth0";
+    let shaped = "tc qdisc add dev host root handle 1: htb";
+    let classes = "tc class add dev host parent 1: classid 1:1 htb rate 1mbit
+        tc class add dev host parent 1:1 classid 1:2 htb rate 1mbit
+        tc filter add dev host parent 1: u32 match u8 0 0 flowid 1:1";
     for (router, harm, repair) in [
         (
             "leaf1",
@@ -192,6 +196,16 @@ fn whatever_loses_the_pings_is_not_taken_to_deliver_them() {
             "leaf2",
             format!("tc qdisc add dev host clsact; tc filter add dev host egress {mirror}"),
             "tc qdisc del dev host clsact".into(),
+        ),
+        (
+            "leaf2",
+            format!("{shaped}; tc filter add dev host parent 1: {mirror}"),
+            "tc qdisc del dev host root".into(),
+        ),
+        (
+            "leaf2",
+            format!("{shaped}; {classes}; tc filter add dev host parent 1:1 {mirror}"),
+            "tc qdisc del dev host root".into(),
         ),
         (
             "leaf2",
