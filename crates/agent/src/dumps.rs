@@ -233,11 +233,14 @@ fn tc_filters(qdiscs: &str) -> anyhow::Result<String> {
             ("ingress", ..) => vec!["ingress".into()],
             ("clsact", ..) => vec!["ingress".into(), "egress".into()],
             _ if CLASSLESS.contains(&kind) => vec![],
-            (.., "root") => vec!["root".into()],
+            // `tc filter show dev eth1 root` lists nothing.
+            (_, "0:", "root") => vec![String::new()],
             (_, "0:", _) => vec![],
+            ("htb", ..) => htb_parents(name, handle)?,
             _ => vec![format!("parent {handle}")],
         };
-        places.extend(own.iter().map(|it: &String| format!("dev {name} {it}")));
+        places
+            .extend(own.iter().map(|it: &String| format!("dev {name} {it}").trim_end().to_owned()));
     }
     // Most routers have none, which one process can show.
     let batch = String::from_iter(places.iter().map(|it| format!("filter show {it}\n")));
@@ -250,6 +253,19 @@ fn tc_filters(qdiscs: &str) -> anyhow::Result<String> {
         Ok(text.map(|text| format!("{place}\n{text}")).unwrap_or_default())
     };
     places.iter().map(listing).collect()
+}
+
+/// The qdisc, and those of its classes that have others inside. Each can have filters.
+fn htb_parents(name: &str, handle: &str) -> anyhow::Result<Vec<String>> {
+    let classes = output_if(&format!("tc class show dev {name}"), &["Cannot find device"])?;
+    let parents =
+        classes.iter().flat_map(|it| it.lines()).filter_map(|line| {
+            match Vec::from_iter(line.split_whitespace())[..] {
+                ["class", "htb", _, "parent", parent, ..] => Some(parent),
+                _ => None,
+            }
+        });
+    Ok(parents.chain([handle]).map(|it| format!("parent {it}")).collect())
 }
 
 fn output(command: &str) -> anyhow::Result<String> {

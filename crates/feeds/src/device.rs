@@ -53,6 +53,10 @@ pub struct Device {
     pub(crate) static_choices: BTreeSet<(Name, Family)>,
     /// The prefixes for which its RIB or configuration holds a further route in reserve.
     pub(crate) floating: BTreeSet<(RoutingTable, Prefix)>,
+    /// For each gateway that is found by a further lookup, a prefix that holds a family's routes by it.
+    pub(crate) recursive_gateways: BTreeMap<(RoutingTable, IpAddr, Family), Prefix>,
+    /// The OpenFlow flows that its routes were made from.
+    pub(crate) routing_flows: BTreeSet<Name>,
     /// Its routes are those of the Linux kernel.
     pub(crate) is_linux: bool,
     /// A routing daemon or a next-hop object keeps some of those right when a link fails.
@@ -571,6 +575,12 @@ pub fn mac_in(ip: IpAddr) -> Option<Vec<u8>> {
 pub fn host(ip: IpAddr) -> Prefix {
     let (family, bits) = Family::split(ip);
     Prefix::host(family, bits)
+}
+
+/// The longest prefix that holds both.
+pub fn around(one: Prefix, other: Prefix) -> Prefix {
+    let common = (one.bits() ^ other.bits()).leading_zeros() as u8;
+    Prefix::new(one.family(), one.bits(), common.min(one.length()).min(other.length()))
 }
 
 pub fn is_host(prefix: Prefix) -> bool {

@@ -4,6 +4,7 @@
 //! makes the prefix unmodelled. The fields are those of `zebra_vty.c` and `lib/nexthop.c`, from 4.0 to 10.8.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use hopcheck_model::{Family, Name};
 use serde::Deserialize;
@@ -181,6 +182,10 @@ impl RibEntry {
     /// Zebra has learnt it from the kernel, and not put it there.
     pub fn is_the_kernels(&self) -> bool {
         self.protocol == "kernel" || self.is_an_interfaces()
+    }
+
+    pub fn recursive_gateways(&self) -> impl Iterator<Item = IpAddr> {
+        self.nexthops.iter().filter(|it| it.recursive).filter_map(|it| gateway(&it.ip))
     }
 
     /// The kernel keeps its own routes whatever zebra thinks of them, until their ports go down.

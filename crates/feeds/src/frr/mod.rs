@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 pub use self::entry::{NOT_INSTALLED, REFUSED};
 use self::entry::{RibEntry, Rivals};
 use crate::device::{
-    DEFAULT_VRF, Device, DeviceRoute, InterfaceKind, RouteTarget, RoutingTable, RuleAction,
+    DEFAULT_VRF, Device, DeviceRoute, InterfaceKind, RouteTarget, RoutingTable, RuleAction, around,
 };
 use crate::files::{self, Dumps};
 use crate::linux::{self, IpLinks};
@@ -119,6 +119,10 @@ pub fn add_routes(device: &mut Device, links: &IpLinks, text: &str) -> anyhow::R
         // An IGP lists the router's own subnets too, and its routes go with those.
         if has_rivals && !matches!(entry.protocol.as_str(), "connected" | "local") {
             device.floating.insert((table.clone(), dst));
+        }
+        for gateway in entry.recursive_gateways() {
+            let users = device.recursive_gateways.entry((table.clone(), gateway, dst.family()));
+            users.and_modify(|it| *it = around(*it, dst)).or_insert(dst);
         }
         let target = from.map_or(target, |from| {
             RouteTarget::Selective(vec![Match { src: from.parse().ok(), ..Match::ANY }])

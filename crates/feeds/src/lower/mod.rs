@@ -80,6 +80,7 @@ impl Device {
         tables.down = down.map(|(name, _)| name.clone()).collect();
         premises::of_exits(self, around, &fibs, &mut tables);
         premises::of_arp_filters(self, around, &fibs, &mut tables);
+        premises::of_recursive_routes(self, around, &fibs, &mut tables);
         premises::of_ports(self, around, &mut tables);
         premises::of_multipath(self, around, &mut tables);
         premises::of_flushes(self, around, &mut tables);

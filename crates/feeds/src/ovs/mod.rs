@@ -69,6 +69,9 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
             .as_ref()
             .filter(|it| it.0 == number)
             .map(|it| left_to_routes(&id, &flows, &it.1));
+        device
+            .routing_flows
+            .extend(routes.iter().flat_map(|_| &flows).map(|it| it.rule.id.clone()));
         let guard = tags::guard(&flows);
         let flows = policy::by_priority(
             flows.into_iter().map(|it| (it.priority.into(), it.rule)).collect(),

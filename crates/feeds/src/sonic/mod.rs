@@ -69,7 +69,7 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         add_ribs(&mut frrs, dumps, &ribs)?;
         routes::add(device, &applied);
         routes::doubt_refused(device, frrs.routes);
-        device.floating = frrs.floating;
+        (device.floating, device.recursive_gateways) = (frrs.floating, frrs.recursive_gateways);
         dumps.used.borrow_mut().extend([IPV4_ROUTES, IPV6_ROUTES].map(String::from));
     } else {
         add_ribs(device, dumps, &ribs)?;

@@ -4,6 +4,7 @@ use crate::output::{Escaped, Folder, Printer, progress};
 use hopcheck_feeds::Import;
 use hopcheck_model::json::Json;
 use hopcheck_model::{Change, Network, Seq};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
 
 const OPS_PER_LINE: usize = 1000;
@@ -110,9 +111,9 @@ fn change_lines(
         let step = rest.split_off_mut(..size).expect("the sizes add up");
         step.sort_by_key(rank);
         // A count would merge the steps of two imports whose files are joined.
-        let number = step.iter().fold(0u32, |sum, it| sum.rotate_left(1) ^ it.ops_digest() as u32);
-        lines.extend(step.iter().map(|change| {
-            let line = Json(network, change).to_string();
+        let texts = Vec::from_iter(step.iter().map(|change| Json(network, change).to_string()));
+        let number = BuildHasherDefault::<DefaultHasher>::new().hash_one(&texts) as u32;
+        lines.extend(texts.into_iter().map(|line| {
             if has_steps { line.replacen('{', &format!(r#"{{"step":{number},"#), 1) } else { line }
         }));
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Family, Name, Prefix};
 
+use crate::device::around;
 use crate::lower::departures::{Departures, rewriting};
 use crate::policy::{Case, Condition, Packet, list};
 
@@ -59,10 +60,4 @@ impl Leaving {
         }
         self.times += 1;
     }
-}
-
-/// The longest prefix that holds both.
-fn around(one: Prefix, other: Prefix) -> Prefix {
-    let common = (one.bits() ^ other.bits()).leading_zeros() as u8;
-    Prefix::new(one.family(), one.bits(), common.min(one.length()).min(other.length()))
 }

@@ -22,7 +22,7 @@ pub(super) use self::multipath::of_multipath;
 use self::routes::{AtStake, each_table};
 use super::fib::Fibs;
 use super::{Surroundings, arp};
-use crate::device::{DEFAULT_VRF, Device, LinkEnd, ReversePath, host};
+use crate::device::{DEFAULT_VRF, Device, LinkEnd, ReversePath, RoutingTable, host};
 
 /// For the filters that were worked out from the routes.
 pub(super) fn of_filters(
@@ -33,6 +33,9 @@ pub(super) fn of_filters(
     tables: &mut Tables,
 ) {
     for routes in each_table(device, around, fibs) {
+        if device.is_openflow {
+            routes.declare_copied_flows(tables);
+        }
         if fibs.is_copied_by_rules(routes.name, routes.family) {
             let why = "its policy routing was worked out from another route";
             routes.declare(
@@ -110,6 +113,29 @@ pub(super) fn of_tunnel_exit(
             &AtStake { subject: Subject::Prefix(end), arrivals: None, why },
             tables,
         );
+    }
+}
+
+/// A recursive route's next hops are those of the route to its gateway.
+pub(super) fn of_recursive_routes(
+    device: &Device,
+    around: &Surroundings,
+    fibs: &Fibs,
+    tables: &mut Tables,
+) {
+    let why = "its routes by a recursive next hop were worked out from another route";
+    for routes in each_table(device, around, fibs) {
+        let table = RoutingTable::Vrf(routes.name.clone());
+        for ((own, gateway, _), &users) in &device.recursive_gateways {
+            let gateway = host(*gateway);
+            if *own == table && gateway.family() == routes.family {
+                let leads =
+                    Leads::Exactly(routes.longest_route(gateway, tables).map(|it| it.1.clone()));
+                let id = format!("{users} by {} {gateway}", routes.name);
+                let at_stake = AtStake { subject: Subject::Prefix(users), arrivals: None, why };
+                routes.add_if_true(id, (gateway, leads), &at_stake, tables);
+            }
+        }
     }
 }
 

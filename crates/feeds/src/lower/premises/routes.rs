@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Action, Claim, Family, Leads, Name, Op, PortSet, Prefix, Premise};
+use hopcheck_model::{
+    Action, Claim, Family, Filter, Leads, Longest, Name, Op, PortSet, Prefix, Premise,
+};
 use hopcheck_model::{Subject, Tables, VrfId};
 
 use super::Leaving;
@@ -77,18 +79,8 @@ impl VrfRoutes<'_> {
     pub fn declare_leaving(&self, leaving: &Leaving, tables: &mut Tables) {
         let why = LEAVING;
         if leaving.marks.is_empty() {
-            let inside = self
-                .of(tables)
-                .filter(|&(dst, _)| leaving.subnets.iter().any(|own| own.covers(dst)));
-            for (dst, action) in Vec::from_iter(inside.map(|(dst, action)| (dst, action.clone()))) {
-                self.add(
-                    dst,
-                    Leads::Exactly(Some(action)),
-                    &AtStake { subject: Subject::Destinations, arrivals: None, why },
-                    tables,
-                );
-            }
-            return;
+            let at_stake = AtStake { subject: Subject::Destinations, arrivals: None, why };
+            return self.declare_exactly(&leaving.subnets, &at_stake, tables);
         }
         let ports = |exits: &Exits| {
             let used = match exits {
@@ -108,6 +100,31 @@ impl VrfRoutes<'_> {
             ports,
             tables,
         );
+    }
+
+    /// Filters stand in for the routes where a select group has the arrival port, and for all
+    /// packets that come to the routing table rewritten.
+    pub fn declare_copied_flows(&self, tables: &mut Tables) {
+        let why = "its filters have a copy of the flows that its routes were made from";
+        let at_stake = AtStake { subject: Subject::Destinations, arrivals: None, why };
+        let is_copy = |it: &&Filter| self.device.routing_flows.contains(Filter::rule_of(&it.id));
+        let copies = || tables.filters.values().map(|it| &**it).filter(is_copy);
+        if copies().any(|it| matches!(it.action, Action::Rewrite(_))) {
+            return self.declare(at_stake, |_| None, tables);
+        }
+        let copied = copies().filter_map(|it| Some(it.matching.dst?.enclosing()));
+        self.declare_exactly(&copied.collect(), &at_stake, tables);
+    }
+
+    /// Claims that the routes inside these prefixes stay just as they are.
+    fn declare_exactly(&self, within: &BTreeSet<Prefix>, at_stake: &AtStake, tables: &mut Tables) {
+        let is_inside = |dst: Prefix| {
+            (0..=dst.length()).any(|it| within.contains(&Prefix::new(self.family, dst.bits(), it)))
+        };
+        let inside = self.of(tables).filter(|it| !within.is_empty() && is_inside(it.0));
+        for (dst, action) in Vec::from_iter(inside.map(|(dst, action)| (dst, action.clone()))) {
+            self.add(dst, Leads::Exactly(Some(action)), at_stake, tables);
+        }
     }
 
     fn arrivals(&self, leaving: &Leaving) -> Option<PortSet> {
@@ -284,6 +301,12 @@ impl VrfRoutes<'_> {
         tables.apply(&Op::SetPremise(self.premise(dst, leads, at_stake).into()));
     }
 
+    pub fn longest_route<'t>(&self, dst: Prefix, tables: &'t Tables) -> Longest<'t> {
+        let mut around =
+            (0..=dst.length()).rev().map(|it| Prefix::new(self.family, dst.bits(), it));
+        around.find_map(|it| Some((it, tables.routes.get(&(self.vrf, it))?)))
+    }
+
     /// Where the routes don't fit it, an unmodelled rule says so already.
     pub fn add_if_true(
         &self,
@@ -292,9 +315,7 @@ impl VrfRoutes<'_> {
         at_stake: &AtStake,
         tables: &mut Tables,
     ) {
-        let mut around =
-            (0..=dst.length()).rev().map(|it| Prefix::new(self.family, dst.bits(), it));
-        let route = around.find_map(|it| Some((it, tables.routes.get(&(self.vrf, it))?)));
+        let route = self.longest_route(dst, tables);
         let premise = Premise { id: id.into(), ..self.premise(dst, leads, at_stake) };
         if premise.claim.admits(route, &tables.groups) {
             tables.apply(&Op::SetPremise(premise.into()));

@@ -270,7 +270,8 @@ fn revocations_and_backups_are_for_their_owner_alone() {
     let config = Config::load(&cluster.folder().join("cluster.toml")).unwrap();
     let folders = config.nodes.iter().filter_map(|it| it.data_dir.as_ref()).chain(&config.tls);
     let files = folders.map(|it| it.join("revoked.json"));
-    for path in files.chain([cluster.dir.path().join("backup/manifest")]) {
+    let times = config.nodes.iter().filter_map(|it| Some(it.data_dir.as_ref()?.join("time")));
+    for path in files.chain(times).chain([cluster.dir.path().join("backup/manifest")]) {
         let mode = eventually("it is written", || fs::metadata(&path).ok()).permissions().mode();
         assert_eq!(mode & 0o077, 0, "{path:?}");
     }

@@ -5,6 +5,9 @@
 //! The note means nothing after a reboot, so it is never synced.
 
 use std::convert::Infallible;
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -55,8 +58,12 @@ pub async fn keep(node: &LogNode) -> Infallible {
             let bytes = postcard::to_stdvec(&noted).expect("it is plain data");
             let (path, draft) = (node.data_dir.join(FILE), node.data_dir.join("time.new"));
             // Without it, the next leader only has more doubts.
-            let write =
-                move || std::fs::write(&draft, bytes).and_then(|()| std::fs::rename(draft, path));
+            let write = move || {
+                let mut options = File::options();
+                options.write(true).create(true).truncate(true).mode(0o600);
+                options.open(&draft)?.write_all(&bytes)?;
+                std::fs::rename(draft, path)
+            };
             drop(blocking(write).await);
         }
         tokio::time::sleep(WRITE_EVERY).await;

@@ -54,6 +54,9 @@ impl Args {
         printer.report_to(&self.reports)?;
         let deadline = self.deadline_ms.map(Duration::from_millis);
         let Self { dry_run, if_safe, atomic, .. } = self;
+        // A pipe's status is its last command's, so this would pass for one that had failed.
+        let is_empty_pipe = if_safe && self.changes.as_os_str() == "-" && input.peek()?.is_none();
+        anyhow::ensure!(!is_empty_pipe, "standard input has no changes, so nothing has passed");
         let key = self.key.as_deref().map(Key::new);
         let proposal = Proposal { dry_run, atomic, ungated: !if_safe, deadline, key: key.clone() };
         if dry_run || atomic || steps::begin(&mut input)? {
