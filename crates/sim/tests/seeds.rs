@@ -24,6 +24,11 @@ fn the_log_keeps_its_entries_under_every_fault() {
 }
 
 #[test]
+fn a_disk_that_is_damaged_between_its_first_vote_and_its_history_rejoins() {
+    assert_reached(&pass(Scenario::Log, 208..209), "EmptyDisk DamagedDisk");
+}
+
+#[test]
 fn a_restarted_node_neither_breaks_a_forgotten_promise_nor_waits_for_ever() {
     let outcome = pass(Scenario::Rejoining, 0..64);
     assert_reached(&outcome, "forgotten_entries forgotten_votes dead_holders full_holders");

@@ -131,3 +131,34 @@ fn a_dump_of_iptables_stands_in_only_for_one_of_its_own_backend() {
         expect(&[("r/iptables.txt", &saved)], lacking_plain);
     }
 }
+
+#[test]
+fn a_text_dump_with_no_ipv6_route_is_no_dump_of_them_if_a_port_has_such_an_address() {
+    let numbered =
+        INTERFACES.replace("inet 10.1.0.1/24", "inet 10.1.0.1/24\n inet6 2001:db8::1/64");
+    for (interfaces, wanted) in [(&*numbered, "unknown"), (INTERFACES, "no_route r")] {
+        let files = [
+            ("r/interfaces.txt", interfaces),
+            ("r/routes.txt", "10.1.0.0/24 dev lan"),
+            ("s/interfaces.txt", "1: lo: <LOOPBACK,UP,LOWER_UP>"),
+            ("s/route4.json", "[]"),
+            ("s/route6.json", "[]"),
+        ];
+        let model = Model::of_folder(Format::Linux, folder_of_just(&files).path()).unwrap();
+        model.expect(&[("r 2001:db8:7::1", wanted), ("r 10.1.0.7", "delivered r:lan")]);
+    }
+}
+
+#[test]
+fn a_dump_of_the_main_table_alone_casts_doubt_on_one_that_a_rule_names() {
+    let rules =
+        "0: from all lookup local\n9: from 10.1.0.0/24 lookup 7\n32766: from all lookup main";
+    for (more, wanted) in
+        [("", "unknown"), ("local 10.1.0.1 dev lan table local", "delivered r:wan")]
+    {
+        router(more, &[("r/rules.txt", rules)]).expect(&[
+            ("r:lan 192.0.2.1 src=10.1.0.7", wanted),
+            ("r:lan 192.0.2.1 src=10.9.0.7", "delivered r:wan"),
+        ]);
+    }
+}

@@ -135,10 +135,12 @@ impl Contents {
         entries.map(|(_, entry)| entry.clone().into()).collect()
     }
 
-    /// Earlier releases stored none. A snapshot with no vote has lost the segments that said which.
+    /// Earlier releases stored none. But a snapshot has only lost the segments that said which, if it
+    /// has no vote, or if damage has taken all that followed the vote.
     pub fn history(&self) -> Option<History> {
         let has_entries = || self.last_id().is_some_and(|last| last.index > 0);
-        let earlier = || self.head.vote.filter(|_| has_entries());
+        let is_cut = self.head.condition == Condition::Damaged && self.entries.is_empty();
+        let earlier = || self.head.vote.filter(|_| has_entries() && !is_cut);
         self.head.history.or_else(|| Some(History::unnamed(generation(Some(earlier()?)))))
     }
 
