@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use hopcheck_model::{Family, Match, Name, Prefix};
 
 use crate::device::{DEFAULT_VRF, Device, DeviceRoute, Devices, LOCAL_TABLE};
-use crate::device::{RouteTarget, RoutingTable, is_link_local};
+use crate::device::{RouteTarget, RoutingTable, RuleAction, is_link_local};
 use crate::import::{Format, note_some};
 use crate::{ovs, sonic};
 
@@ -53,10 +53,11 @@ const ALL: DumpScope = DumpScope::Everything;
 const V4: DumpScope = DumpScope::Family(Family::V4);
 const V6: DumpScope = DumpScope::Family(Family::V6);
 
-/// `ip route show table all` lists both families.
+/// This stands among a device's dumps for a `routes.txt` that may list both families.
+pub const BOTH_FAMILIES: &str = "routes.txt (both families)";
 const LINUX: &[Dump] = &[
     dump(&["route4.json", "route.json", "routes.txt"], V4),
-    dump(&["route6.json", "route-6.json", "routes6.txt"], V6).or(&["routes.txt"]),
+    dump(&["route6.json", "route-6.json", "routes6.txt"], V6).or(&[BOTH_FAMILIES]),
 ];
 const FRR: &[Dump] = &[
     dump(&["routes.json", "frr-route4.json"], V4),
@@ -174,4 +175,22 @@ pub fn doubt_routeless_vrfs(device: &mut Device) {
         }
     }
     doubt_undumped_vrfs(device, &dumped);
+}
+
+/// For the families whose dumps leave tables out, so that one with no routes needn't be empty.
+pub fn doubt_undumped_tables(device: &mut Device, families: &[Family], advice: &str) {
+    for (family, rules) in device.route_rules.iter_mut().filter(|it| families.contains(it.0)) {
+        for rule in rules {
+            let RuleAction::Lookup { table: table @ RoutingTable::Other(name), .. } = &rule.action
+            else {
+                continue;
+            };
+            let is_in_it = |it: &DeviceRoute| it.table == *table && it.dst.family() == *family;
+            if !matches!(name.as_str(), "local" | "default") && !device.routes.iter().any(is_in_it)
+            {
+                let why = format!("the dump lacks its table, {name}; {advice}");
+                rule.action = RuleAction::Unmodelled(why);
+            }
+        }
+    }
 }

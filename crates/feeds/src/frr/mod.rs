@@ -6,17 +6,17 @@ mod entry;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Match, Prefix};
+use hopcheck_model::{Family, Match, Prefix};
 use serde_json::value::RawValue;
 
 pub use self::entry::{NOT_INSTALLED, REFUSED};
 use self::entry::{RibEntry, Rivals};
 use crate::device::{
-    DEFAULT_VRF, Device, DeviceRoute, InterfaceKind, RouteTarget, RoutingTable, RuleAction, around,
+    DEFAULT_VRF, Device, DeviceRoute, InterfaceKind, RouteTarget, RoutingTable, around,
 };
 use crate::files::{self, Dumps};
 use crate::linux::{self, IpLinks};
-use crate::missing::doubt_routeless_vrfs;
+use crate::missing::{doubt_routeless_vrfs, doubt_undumped_tables};
 use crate::special_addresses::needs_arp;
 
 pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
@@ -26,27 +26,9 @@ pub fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     doubt_routeless_vrfs(device);
     device.add_own_addresses();
     linux::read_policy(device, &links, dumps)?;
-    doubt_undumped_tables(device);
+    // FRR lists only the VRFs' own tables, unless it is asked for others.
+    doubt_undumped_tables(device, &Family::ALL, "import the router as `linux`");
     Ok(())
-}
-
-/// FRR lists only the VRFs' own tables, unless it is asked for others. So one with no routes needn't be empty.
-fn doubt_undumped_tables(device: &mut Device) {
-    for (family, rules) in &mut device.route_rules {
-        for rule in rules {
-            let RuleAction::Lookup { table: table @ RoutingTable::Other(name), .. } = &rule.action
-            else {
-                continue;
-            };
-            let is_in_it = |it: &DeviceRoute| it.table == *table && it.dst.family() == *family;
-            if !matches!(name.as_str(), "local" | "default") && !device.routes.iter().any(is_in_it)
-            {
-                let why =
-                    format!("FRR's dump lacks its table, {name}; import the router as `linux`");
-                rule.action = RuleAction::Unmodelled(why);
-            }
-        }
-    }
 }
 
 /// With `vrf all`, old releases print one document for each VRF, and new ones nest them.

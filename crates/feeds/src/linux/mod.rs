@@ -27,9 +27,9 @@ pub use self::routes::{IpNextHop, IpRoute};
 use self::rules::add_rules;
 pub use self::static_routes::is_a_daemon;
 pub use self::unread::filtering_nics;
-use crate::device::Device;
+use crate::device::{DEFAULT_VRF, Device, RoutingTable};
 use crate::files::{self, Dumps};
-use crate::missing::doubt_routeless_vrfs;
+use crate::missing::{BOTH_FAMILIES, doubt_routeless_vrfs, doubt_undumped_tables};
 
 pub(crate) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     let links = read_interfaces(device, dumps)?;
@@ -51,8 +51,22 @@ pub(crate) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
         })?;
     }
     anyhow::ensure!(any, "it has no route4.json, route6.json or routes.txt");
+    // Such an address has a route, if the dump has that family at all.
+    let lacks_ipv6 = device.addresses().any(|it| it.is_ipv6())
+        && device.routes.iter().all(|it| it.dst.family() == Family::V4);
+    if !lacks_ipv6 && dumps.used.borrow().contains("routes.txt") {
+        dumps.used.borrow_mut().insert(BOTH_FAMILIES.into());
+    }
+    // With `table all`, a dump has at least the `local` table.
+    let has_only_main = |family: &Family| {
+        let mut own = device.routes.iter().filter(|it| it.dst.family() == *family);
+        own.all(|it| it.table == RoutingTable::Vrf(DEFAULT_VRF))
+    };
+    let partial = Vec::from_iter(Family::ALL.into_iter().filter(has_only_main));
     doubt_routeless_vrfs(device);
-    finish(device, &links, dumps)
+    finish(device, &links, dumps)?;
+    doubt_undumped_tables(device, &partial, "add `table all`");
+    Ok(())
 }
 
 /// All that comes after the interfaces and the routes.
