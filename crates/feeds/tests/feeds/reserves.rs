@@ -60,7 +60,7 @@ fn with_routes(routes: &str, first_table: &str) -> Model {
     let rules = format!(
         "0: from all lookup local\n9: from all lookup {first_table}\n32766: from all lookup main"
     );
-    let routes = format!("{routes}\n10.9.0.0/16");
+    let routes = format!("{routes}\nlocal 10.4.0.1 dev wan table local\n10.9.0.0/16");
     edited(&[WAN, ["a/routes.txt", "10.9.0.0/16", &routes]], &[("a/rules.txt", &rules)])
 }
 

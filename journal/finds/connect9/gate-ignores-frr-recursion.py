@@ -1,0 +1,20 @@
+"""The same as gate-ignores-recursive-routes.py, with real FRR, `import frr` and real packets. --control gives the rack a direct next hop."""
+from lab import *
+fabric(routes=False)
+sh("leaf2", "ip addr add 10.255.0.2/32 dev lo; ip route add 10.1.1.0/24 via 10.2.21.1")
+sh("spine1", "ip route add 10.1.1.0/24 via 10.2.11.2; ip route add 10.1.2.0/24 via 10.2.21.2; ip route add 10.255.0.2 via 10.2.21.2")
+sh("spine2", "ip route add 10.1.1.0/24 via 10.2.12.2; ip route add 10.1.2.0/24 via 10.2.12.2; ip route add 10.255.0.2 via 10.2.22.2")
+for r in ROUTERS: frr(r, {}, daemons=("zebra", "staticd"))
+sh("leaf1", "ip route add 10.255.0.2 via 10.2.11.1")
+vty("leaf1", "conf t", "ip route 10.1.2.0/24 " + ("10.2.11.1" if CONTROL else "10.255.0.2"))
+need(until(ping, 15), "no ping")
+for r in ROUTERS:
+    os.makedirs(f"dumps/{r}")
+    open(f"dumps/{r}/routes.json", "w").write(vty(r, "show ip route vrf all json")); open(f"dumps/{r}/interfaces.txt", "w").write(vty(r, "show interface vrf all"))
+need(hc("import", "frr", "dumps", "--out", "model").returncode == 0, "import")
+print("the dump says that it is recursive:", '"recursive":true' in open("dumps/leaf1/routes.json").read().replace(" ", ""))
+r = hc("check", "--network", "model/network.json", "--base", "model/base.jsonl", "-", input=json.dumps({"switch": "leaf1", "seq": 1, "ops": [route("10.255.0.2/32", "up2")]})); print(r.stdout)
+need(r.returncode == 0 or not CONTROL, "not safe")
+sh("leaf1", "ip route replace 10.255.0.2 via 10.2.12.1")
+has_loop = until(loops, 5); print("real packets", "LOOP" if has_loop else "don't loop")
+finish(r.returncode != 0 or not has_loop)

@@ -1,0 +1,1 @@
+../../connect1/hopcheck_pb2.py
