@@ -21,7 +21,7 @@ w={it["seq"]:it for it in run("watch","--from","0","--until",M,timeout=100)[1]}
 bad=[i for i,(j,res,seq,pos) in got.items() if j!=w[i] or res!=2 or seq!=i or pos!=j["position"]]
 print(len(bad), len(json.dumps(got[M][0]))); 
 if bad: print(str(got[bad[0]])[:300], str(w[bad[0]])[:300])
-sys.path.insert(0,"/work/wt/connect9/python/src"); from hopcheck import Client; import datetime
+from hopcheck import Client; import datetime
 c=Client(); wv=c.waive({"kind":"loop","match":{"dst":"10.0.0.0/24"}},reason="x",duration=datetime.timedelta(hours=1)); print(wv, c.withdraw_waiver(wv["id"]))
 try: print(c.withdraw_waiver(wv["id"]))
 except Exception as e: print(repr(e))
