@@ -22,7 +22,7 @@ pub(super) use self::multipath::of_multipath;
 use self::routes::{AtStake, each_table};
 use super::fib::Fibs;
 use super::{Surroundings, arp};
-use crate::device::{DEFAULT_VRF, Device, LinkEnd, ReversePath, host};
+use crate::device::{DEFAULT_VRF, Device, LinkEnd, ReversePath, RoutingTable, host};
 
 /// For the filters that were worked out from the routes.
 pub(super) fn of_filters(
@@ -33,6 +33,9 @@ pub(super) fn of_filters(
     tables: &mut Tables,
 ) {
     for routes in each_table(device, around, fibs) {
+        if device.is_openflow {
+            routes.declare_copied_flows(tables);
+        }
         if fibs.is_copied_by_rules(routes.name, routes.family) {
             let why = "its policy routing was worked out from another route";
             routes.declare(
@@ -113,6 +116,29 @@ pub(super) fn of_tunnel_exit(
     }
 }
 
+/// A recursive route's next hops are those of the route to its gateway.
+pub(super) fn of_recursive_routes(
+    device: &Device,
+    around: &Surroundings,
+    fibs: &Fibs,
+    tables: &mut Tables,
+) {
+    let why = "its routes by a recursive next hop were worked out from another route";
+    for routes in each_table(device, around, fibs) {
+        let table = RoutingTable::Vrf(routes.name.clone());
+        for ((own, gateway, _), &users) in &device.recursive_gateways {
+            let gateway = host(*gateway);
+            if *own == table && gateway.family() == routes.family {
+                let leads =
+                    Leads::Exactly(routes.longest_route(gateway, tables).map(|it| it.1.clone()));
+                let id = format!("{users} by {} {gateway}", routes.name);
+                let at_stake = AtStake { subject: Subject::Prefix(users), arrivals: None, why };
+                routes.add_if_true(id, (gateway, leads), &at_stake, tables);
+            }
+        }
+    }
+}
+
 /// NAT is firm for arrivals by a link only while no route takes such packets to one untranslated.
 pub(super) fn of_second_pass(
     (device, around, fibs): (&Device, &Surroundings, &Fibs),
@@ -164,6 +190,22 @@ pub(super) fn of_flushes(device: &Device, around: &Surroundings, tables: &mut Ta
         let without_carrier = if device.is_linux { &own.ignores_linkdown } else { &both };
         let premise = Premise::of_flush(port, !tables.down.contains(port), without_carrier);
         tables.apply(&Op::SetPremise(premise.into()));
+    }
+}
+
+/// A subinterface goes down with those beneath it. An interface and its parts go down together.
+pub(super) fn of_carried_ports(device: &Device, around: &Surroundings, tables: &mut Tables) {
+    for (port, own) in device.ports().filter(|it| around.has_port(it.0)) {
+        let beneath = |name: &&Name| device.interfaces.get(*name)?.parent.as_ref();
+        let parents =
+            std::iter::successors(own.parent.as_ref(), beneath).take(device.interfaces.len());
+        let wholes = own.part_of.iter().flat_map(|whole| [(port, whole), (whole, port)]);
+        for (port, other) in parents.map(|it| (port, it)).chain(wholes) {
+            let premise = Premise::of_carried(port, other);
+            if around.has_port(other) && !premise.is_broken_by_shuts(&tables.down) {
+                tables.apply(&Op::SetPremise(premise.into()));
+            }
+        }
     }
 }
 
