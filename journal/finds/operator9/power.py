@@ -1,0 +1,1 @@
+../../../../shared/bugs/power/power.py

@@ -1,0 +1,1 @@
+../../record1/recorder/ccheck.py

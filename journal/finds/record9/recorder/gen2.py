@@ -1,0 +1,1 @@
+../../../../../shared/bugs/audits/generators/gen2.py
