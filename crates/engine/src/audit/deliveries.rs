@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hopcheck_model::{
-    End, Interval, Key, KeyRange, Masked, Match, Prefix, Scope, Stage, Step, SwitchId,
+    End, Interval, Key, KeyRange, Masked, Match, Port, Prefix, Scope, Stage, Step, SwitchId,
 };
 use hopcheck_tables::ActionId;
 
@@ -59,7 +59,7 @@ impl Engine {
     }
 
     /// The destinations in a part of the scope for which some start's packet with these fields is
-    /// delivered, and could be by way of this switch. Each is found whole.
+    /// delivered by way of this switch. Each is found whole.
     pub fn delivered_by(
         &mut self,
         switch: SwitchId,
@@ -75,10 +75,29 @@ impl Engine {
             }
             let possible = walk.delivered(view, &states_of(view, &[switch]));
             if own != walk.destinations(possible)? {
-                let wanted = walk.delivered(view, &starts(view));
-                sure = walk.bdd().and(wanted, possible);
+                let passing = walk.delivered_through(switch);
+                sure = walk.bdd().and(passing, possible);
             }
             walk.destinations(sure)
+        })
+    }
+
+    /// The destinations in a part of the scope for which the switch would get a packet delivered that
+    /// came in by a live link, but not the same packet of its own. None need come. Each is found whole.
+    pub fn admitted_by(&mut self, switch: SwitchId, part: &Scope, visits: &mut usize) -> Bounded {
+        self.ask((Match::ANY, part), visits, |walk| {
+            let view = walk.class.plane.view(Side::After);
+            let mut arrivals = states_of(view, &[switch]);
+            arrivals.retain(|it| {
+                it.arrival.as_ref().is_some_and(|port| {
+                    matches!(&view.network.switch(switch).ports[port], Port::Link { peer, peer_port }
+                        if !view.is_down(switch, port) && !view.is_down(*peer, peer_port))
+                })
+            });
+            let own = walk.delivered(view, &[State { switch, arrival: None }]);
+            let linked = walk.delivered(view, &arrivals);
+            let admitted = walk.bdd().minus(linked, own);
+            walk.destinations(admitted)
         })
     }
 
@@ -266,6 +285,18 @@ impl<'a> Walk<'a> {
         *self.visits = self.visits.saturating_sub(analysis.graph.len());
         let roots = Vec::from_iter(roots.into_iter().map(|it| analysis.graph.id(it)));
         (analysis, roots)
+    }
+
+    /// What comes to the switch from some start, and is delivered from there.
+    fn delivered_through(&mut self, switch: SwitchId) -> Set {
+        let (analysis, roots) = self.analyse_starts();
+        let (graph, bdd, mut all) = (&analysis.graph, self.bdd(), Set::NONE);
+        let reached = graph.forward(bdd, roots.iter().map(|&it| (it, Set::ALL)), |_| true);
+        for id in (0..graph.len()).filter(|&it| graph.vertex(it).switch() == Some(switch)) {
+            let own = bdd.and(reached[id], analysis.fate(id).delivered);
+            bdd.grow_by(&mut all, own);
+        }
+        all
     }
 
     fn a_links_own(&mut self) -> Set {

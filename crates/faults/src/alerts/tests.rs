@@ -533,3 +533,25 @@ fn a_log_of_the_first_format_keeps_no_label_that_release_0_7_0_would_drop() {
         assert_eq!(manager.hear(outbox), 0);
     }
 }
+
+#[test]
+fn an_alertmanager_that_answers_only_after_the_resyncs_keeps_its_alerts_for_a_sweep() {
+    for is_cut_short in [false, true] {
+        let (mut manager, mut lost) = (Manager::default(), Manager::outbox());
+        let loss = Some(crate::pages::Loss { is_cut_short, ..Default::default() });
+        lost.fire(Alert { loss, ..outage("critical", "a") });
+        let listed = lost.clone().poll_notification(MANAGER, 0).unwrap().for_alertmanager("c");
+        assert_eq!(manager.hear(&mut lost), 1);
+        let (outbox, mut paging) = (&mut Manager::outbox(), Paging::default());
+        (paging.swept, paging.has_inherited) = (Some((Base::default(), Position(0))), true);
+        outbox.handle_generation(1, Position(0));
+        [0, 20_000].into_iter().for_each(|it| update(outbox, &paging, None, &[], it));
+        assert!(outbox.resync.is_none());
+        outbox.handle_listed(MANAGER, serde_json::from_value(listed).unwrap(), "c", 20_000);
+        fail_over(outbox);
+        update(outbox, &paging, None, &[], 21_000);
+        assert_eq!(manager.hear(outbox), 1);
+        update(outbox, &paging, None, &[], 40_000);
+        assert_eq!(manager.hear(outbox), usize::from(is_cut_short));
+    }
+}

@@ -21,13 +21,14 @@ use hopcheck_model::{
 };
 use hopcheck_oracle::Oracle;
 
-use super::audits::{lacks_a_route, reach_of};
+use super::audits::{lacks_a_live_port, lacks_a_route, reach_of};
 use super::classes::{Class, Classes};
 use super::debts::{
-    Accepted, Debts, Headers, Lapsed, Overlap, Part, Shut, Suspended, fields_of, other_fields, tidy,
+    Accepted, Debts, Headers, Lapsed, Overlap, Part, Suspended, fields_of, other_fields, tidy,
 };
 use super::older::{self, Candidate};
 use super::ranges::{destinations, difference, host_of, intersection, prefixes, union};
+use super::shuts::{Ports, Shut};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
 use super::trail::{Meant, Sight, Trail, has};
 use super::{Sweep, Witnessed, lapses, stand_in};
@@ -61,8 +62,8 @@ pub(super) struct Expectation {
     pub owed: Scope,
     /// The step may act beyond the prefixes of its routes.
     pub is_broad: bool,
-    /// The links that it shuts, by the switches at their ends.
-    pub shut: BTreeMap<Name, Shut>,
+    /// The ports that it shuts, by the switches at the ends of their links.
+    pub shut: BTreeMap<Name, Ports>,
 }
 
 /// The acceptances of one shard, as a sweep brings them up to date.
@@ -255,9 +256,9 @@ impl<'a> Acceptances<'a> {
         }
     }
 
-    /// Ends what was accepted for as long as some links are shut, if those are all live again.
+    /// Ends what was accepted for as long as some links are shut, if that is over.
     pub fn end_shuts(&mut self, is_live: impl Fn(&(Name, Name)) -> bool) {
-        let lasts = |shut: &Shut| shut.is_empty() || !shut.iter().all(&is_live);
+        let lasts = |shut: &Shut| !shut.is_over(&is_live);
         self.current.retain(|it| lasts(&it.shut));
         self.provisional.retain(|it| lasts(&it.shut));
         self.suspended.retain(|it| lasts(&it.shut));
@@ -500,9 +501,12 @@ impl<'a> Acceptances<'a> {
                     .then_some(())?;
                 let alike = intersection(&intersection(&meant.all.within, reach), &self.undecided);
                 let since = meant.expected_at.unwrap_or(self.from);
+                // The ways of a route that went in this sweep are only that route's.
+                let mut shut = meant.shut.clone();
+                shut.ways.retain(|_| meant.onsets.is_empty());
                 let ruling = match overlapped.contains(&cause) {
                     true => Ruling::Lapse(overlap.clone(), since),
-                    false => Ruling::Accept(cause, meant.is_provisional, meant.shut.clone()),
+                    false => Ruling::Accept(cause, meant.is_provisional, shut),
                 };
                 (!alike.ranges().is_empty()).then(|| (ruling, candidate(meant, alike)))
             };
@@ -764,10 +768,26 @@ impl Replay {
         let has_several = faults.iter().filter(|it| it.witness.kind == Kind::BlackHole).count() > 1;
         let senders = has_several
             .then(|| self.engine.senders_by_cause(header, MOST_CAUSES).unwrap_or_default());
+        let dead = faults
+            .iter()
+            .any(lacks_a_live_port)
+            .then(|| self.oracle.dead_ports_from(header, &switches));
+        let dead =
+            dead.into_iter().flatten().map(|(id, port)| (network.switch_name(id).clone(), port));
+        let dead = dead.collect();
         let intents = faults.iter().filter_map(|it| it.witness.intent.clone());
         let alike =
             intents.filter(|it| self.engine.break_alike(it, &host_of(header).into())).collect();
-        Some(Arc::new(Sight { faults, listed, findings, senders, is_delivered, alike, network }))
+        Some(Arc::new(Sight {
+            faults,
+            listed,
+            findings,
+            senders,
+            dead,
+            is_delivered,
+            alike,
+            network,
+        }))
     }
 }
 

@@ -340,6 +340,10 @@ pub(super) fn lacks_a_route(fault: &Fault) -> bool {
         && fault.witness.paths.iter().all(|it| it.end == End::NoRoute)
 }
 
+pub(super) fn lacks_a_live_port(fault: &Fault) -> bool {
+    fault.witness.paths.last().is_some_and(|it| it.end == End::NoLivePort)
+}
+
 /// The destinations that a cause can have: a null route's are its own.
 pub(super) fn reach_of(header: &Header, witness: &Violation) -> Scope {
     let path = witness.paths.last().filter(|it| it.end == End::Discard);

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ranges::{as_prefixes, destinations, difference, intersection, prefixes, union};
 use super::restored::SinceRestore;
+use super::shuts::Shut;
 use super::unseen::Unseen;
 
 /// All that a sweep needs to know of the steps before it.
@@ -119,10 +120,6 @@ pub(super) struct Accepted {
     pub shut: Shut,
 }
 
-/// The links, each by a switch and its port, whose expected shut left a fault. That is accepted, and so
-/// are those that take over from it, only until all of them are up again.
-pub(super) type Shut = BTreeSet<(Name, Name)>;
-
 /// An acceptance that waits for an unexpected fault to leave the expected one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Suspended {
@@ -215,7 +212,7 @@ impl Owed {
 
 impl Accepted {
     pub fn new(cause: String, headers: Headers) -> Self {
-        Self { cause, headers, shut: Shut::new() }
+        Self { cause, headers, shut: Shut::default() }
     }
 
     /// The same for other headers.

@@ -9,18 +9,23 @@
 //! | A claim that a deny has come to cover | Did that end its delivery? |
 //! | A route that gave way to a deny | Did a loss go on? |
 //! | What needs more than a claim to be delivered, and now has a loss | Which step lost it everywhere? |
+//! | An expected loss on a switch that admits by port | Has the switch ceased to admit it? |
+//!
+//! A safe step can lose something everywhere too, if only a transit switch's own packets still arrived.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use hopcheck_engine::{Bounded, Engine};
 use hopcheck_model::{
-    Action, Edit, KeyRange, Kind, Match, Network, Op, Position, Scope, Step, SwitchId,
+    Action, Edit, Filter, Footprint, KeyRange, Kind, Match, Op, Position, Scope, Step, SwitchId,
 };
 
 use super::claims::{Claims, Handling, diverts};
-use super::debts::fields_of;
+use super::debts::{Debts, fields_of};
 use super::denials::may_deny;
 use super::moves::Moves;
+use super::owing::Occasion;
 use super::ranges::{destinations, difference, intersection, prefixes, union};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
 use super::{Sweep, stand_in};
@@ -35,6 +40,8 @@ pub(super) struct Said {
     pub idle: BTreeMap<SwitchId, Scope>,
     /// What each switch delivered until the step had it deny that.
     pub fenced: BTreeMap<SwitchId, Scope>,
+    /// What each switch delivered only if it came in by a link, and no longer would after an expected loss.
+    pub paused: BTreeMap<SwitchId, Scope>,
     /// Where a route came to deny, and packets were still lost after that.
     pub still_lost: Scope,
     /// What it lost everywhere, beside the claims that it ended.
@@ -50,6 +57,8 @@ pub(super) struct Nominations {
     rewriting: BTreeSet<KeyRange>,
     /// The prefixes that each switch has come to deny by a filter for just them.
     denied: BTreeSet<(SwitchId, KeyRange)>,
+    /// Where each step has brought such a filter that isn't for all destinations.
+    blocking: BTreeMap<Position, Scope>,
     /// These may have had filters that they no longer have.
     refiltered: BTreeSet<SwitchId>,
 }
@@ -64,6 +73,7 @@ struct Nomination {
     denying: Scope,
     /// It may have lost other destinations.
     is_suspect: bool,
+    is_expecting: bool,
 }
 
 /// The destinations that may have been delivered with no claim, or not in spite of one, and have a loss.
@@ -72,6 +82,8 @@ struct Failing {
     all: Scope,
     /// Those that seem to be delivered whatever happens, since they lie in some other local prefix.
     shadowed: Scope,
+    /// Those that each switch claims or has claimed, though it may deny its own packets.
+    guarded: BTreeMap<SwitchId, Scope>,
 }
 
 impl Said {
@@ -82,9 +94,10 @@ impl Said {
     }
 
     fn is_empty(&self) -> bool {
-        let Self { idle, fenced, still_lost, lost } = self;
+        let Self { idle, fenced, paused, still_lost, lost } = self;
         idle.is_empty()
             && fenced.is_empty()
+            && paused.is_empty()
             && lost.found.is_empty()
             && [still_lost, &lost.unknown].iter().all(|it| it.ranges().is_empty())
     }
@@ -92,14 +105,11 @@ impl Said {
 
 impl Nominations {
     /// `is_harmful` if the step's verdict may have a black hole or a loop.
-    pub fn note(
-        &mut self,
-        (position, step): (Position, &Step),
-        moves: &Moves,
-        is_harmful: bool,
-        network: &Network,
-    ) {
-        let (mut own, known) = (Nomination::default(), self.indirect.len());
+    pub fn note(&mut self, occasion: &Occasion, moves: &Moves, is_harmful: bool) {
+        let (&Occasion { step, network, expects, .. }, position) =
+            (occasion, occasion.moment.position);
+        let mut own = Nomination { is_expecting: !expects.is_empty(), ..Nomination::default() };
+        let (known, mut blocked) = (self.indirect.len(), Vec::new());
         for it in &moves.routes {
             let sides = [it.before, it.after];
             if sides.map(|it| it.is_some_and(|it| it.handling == Handling::Claims)) == [true, false]
@@ -119,8 +129,10 @@ impl Nominations {
                 it.after.iter().map(|it| &it.0).filter(|it| {
                     it.action == Action::Deny && fields_of(&it.matching) == Match::ANY
                 });
-            for own in whole.map(|it| destinations(&it.matching, network)) {
+            for Filter { matching, .. } in whole.map(Arc::as_ref) {
+                let own = destinations(matching, network);
                 self.denied.extend(own.ranges().iter().map(|&range| (it.switch, range)));
+                blocked.extend(matching.dst.is_some_and(|it| it.mask != 0).then_some(own));
             }
             // A deny for some headers leaves the address delivered, unless it takes a permit's place.
             let lets_less_in = it.before.as_ref().is_some_and(|it| it.0.action != Action::Deny);
@@ -129,6 +141,7 @@ impl Nominations {
                 fencing.entry(it.switch).or_default().push(destinations(&own, network))
             });
         }
+        self.blocking.extend((!blocked.is_empty()).then(|| (position, union(&blocked))));
         own.fencing = fencing.into_iter().map(|(switch, all)| (switch, union(&all))).collect();
         let filters = moves.filters.iter().flat_map(|it| it.before.iter().chain(&it.after));
         for (filter, _) in filters.filter(|it| diverts(&it.0)) {
@@ -161,7 +174,8 @@ impl Nominations {
             ended.entry(*switch).or_default().extend(ranges);
         }
         let ended = ended.into_iter().map(|(switch, it)| (switch, Scope::from_iter(it))).collect();
-        let failing = self.failing(now, (claims, &ended), scope);
+        let failing = self.failing(now, (claims, &ended), &self.exposed(sweep, window, scope));
+        self.block_guarded_claims(now, claims);
         let silent = self.silent(now, (claims, &ended), &mut visits);
         let still_lost = with_a_loss(now, &union(self.steps.values().map(|it| &it.denying)));
         self.steps.retain(|_, it| {
@@ -176,7 +190,8 @@ impl Nominations {
             it.denying = intersection(&it.denying, &still_lost);
             !it.is_empty()
         });
-        if self.steps.is_empty() {
+        let has_failing = !failing.all.ranges().is_empty();
+        if self.steps.is_empty() && !has_failing {
             return Ok(all);
         }
         let ended =
@@ -184,19 +199,68 @@ impl Nominations {
         let fencing = self.steps.values().flat_map(|it| it.fencing.values());
         let asked = union(fencing.chain([&ended, &failing.all, &still_lost]));
         let mut engine = source.unproved_engine(asked.clone(), sweep.debts.swept, window).await?;
-        let targets = sweep.targets();
+        // Safe steps have visits of their own, or a wave of them could leave none for the others.
+        let (targets, mut spare_visits) = (sweep.targets(), MOST_VISITS);
         for placed in window.steps() {
-            let own = self.steps.remove(&placed.position).unwrap_or_default();
-            if placed.step.footprint().touches(&asked) || targets.is_written_by(&placed.step) {
+            let (position, step) = (placed.position, &*placed.step);
+            let (footprint, is_a_targets) = (step.footprint(), targets.is_written_by(step));
+            let (mut own, visits) = match self.steps.remove(&position) {
+                Some(own) => (own, &mut visits),
+                None => {
+                    let is_expecting = !sweep.own_expects(position, step).is_empty();
+                    (Nomination { is_expecting, ..Nomination::default() }, &mut spare_visits)
+                }
+            };
+            own.is_suspect |= has_failing && (is_a_targets || footprint.touches(&failing.all));
+            if footprint.touches(&asked) || is_a_targets {
                 yield_now().await;
-                let said = own.apply(&mut engine, &placed.step, &failing, &mut visits);
-                all.extend((!said.is_empty()).then_some((placed.position, said)));
+                let said = own.apply(&mut engine, step, &failing, visits);
+                all.extend((!said.is_empty()).then_some((position, said)));
             }
-            if self.steps.is_empty() {
+            if self.steps.is_empty() && !has_failing {
                 break;
             }
         }
         Ok(all)
+    }
+
+    /// The part of the scope that a step may have lost everywhere. A safe one can only finish what others began.
+    fn exposed(&self, sweep: &Sweep, window: &Window, scope: &Scope) -> Scope {
+        if self.steps.values().any(|it| it.is_suspect) {
+            return scope.clone();
+        }
+        let Debts { losing, accepted, .. } = &sweep.debts;
+        let begun = union(accepted.iter().map(|it| &it.headers.within).chain([losing]));
+        let (begun, targets) = (intersection(&begun, scope), sweep.targets());
+        let mut touched = Vec::new();
+        for placed in window.steps().take_while(|_| !begun.ranges().is_empty()) {
+            match placed.step.footprint() {
+                Footprint::Routes(routes) if !targets.is_written_by(&placed.step) => touched
+                    .extend(
+                        routes.into_iter().flat_map(|it| begun.within(KeyRange::of(it.0, it.1))),
+                    ),
+                _ => return begun,
+            }
+        }
+        touched.into_iter().collect()
+    }
+
+    /// A switch that denies its own packets can be fenced off by any other's deny too.
+    fn block_guarded_claims(&mut self, now: &Engine, claims: &Claims) {
+        if self.blocking.is_empty() {
+            return;
+        }
+        let guards = claims.by_switch.iter().filter(|it| now.network().has_switch(*it.0));
+        for (&switch, claimed) in guards.filter(|it| now.admits_by_port(*it.0)) {
+            for (position, blocked) in &self.blocking {
+                let own = intersection(blocked, claimed);
+                if !own.ranges().is_empty() {
+                    let step = self.steps.entry(*position).or_default();
+                    let fencing = step.fencing.entry(switch).or_default();
+                    *fencing = union([&*fencing, &own]);
+                }
+            }
+        }
     }
 
     /// Of the destinations that each switch may have fenced off, the claims that are idle or have `ended`,
@@ -236,7 +300,7 @@ impl Nominations {
         (claims, ended): (&Claims, &BTreeMap<SwitchId, Scope>),
         scope: &Scope,
     ) -> Failing {
-        if !self.steps.values().any(|it| it.is_suspect) {
+        if scope.ranges().is_empty() {
             return Failing::default();
         }
         let indirect = self.indirect.iter().copied().collect();
@@ -252,6 +316,7 @@ impl Nominations {
                 })
                 .map(|(vrf, dst)| KeyRange::of(vrf, dst)),
         );
+        let mut guarded = BTreeMap::<_, Scope>::new();
         let standing = claims.by_switch.iter().map(|it| (it, false));
         let former = ended.iter().map(|it| (it, self.refiltered.contains(it.0)));
         for ((&switch, claimed), is_refiltered) in standing.chain(former) {
@@ -262,7 +327,11 @@ impl Nominations {
             all.push(intersection(claimed, &rewritten));
             // If its own packets aren't let in, any switch on the way can end its delivery.
             let needy = match is_refiltered || now.admits_by_port(switch) {
-                true => claimed.clone(),
+                true => {
+                    let own = guarded.entry(switch).or_default();
+                    *own = union([&*own, claimed]);
+                    claimed.clone()
+                }
                 false => intersection(claimed, &claims.diverted),
             };
             let mut own = Vec::new();
@@ -279,8 +348,25 @@ impl Nominations {
         }
         let shadowed = Scope::from_iter(shadowed);
         let all = with_a_loss(now, &intersection(&union(all.iter().chain([&shadowed])), scope));
-        Failing { shadowed: intersection(&shadowed, &all), all }
+        guarded.values_mut().for_each(|it| *it = intersection(it, &all));
+        guarded.retain(|_, it| !it.ranges().is_empty());
+        Failing { shadowed: intersection(&shadowed, &all), all, guarded }
     }
+}
+
+/// What a switch would deliver of a part of the scope, but only if it came in by a link.
+pub(super) fn admitted(
+    engine: &mut Engine,
+    switch: SwitchId,
+    part: &Scope,
+    visits: &mut usize,
+) -> Scope {
+    if part.ranges().is_empty()
+        || !(engine.network().has_switch(switch) && engine.admits_by_port(switch))
+    {
+        return Scope::default();
+    }
+    union(engine.admitted_by(switch, part, visits).found.values())
 }
 
 /// The classes in a part of the scope that have a black hole or a loop, if all of it is wanted.
@@ -314,6 +400,7 @@ impl Nomination {
             return Said::nothing();
         }
         let (mut said, mut delivered, mut unknown) = (Said::default(), Vec::new(), Vec::new());
+        let (before, mut gone) = (self.is_expecting.then(|| engine.fork()), BTreeMap::new());
         let mut used_by = |engine: &mut Engine, switch, claimed: &Scope, visits: &mut usize| {
             let own = engine.delivered_by(switch, (Match::ANY, claimed), visits);
             let used = union(own.found.values().chain([&own.unknown]));
@@ -327,6 +414,7 @@ impl Nomination {
                 false => claimed.clone(),
             };
             said.idle.extend((used != claimed).then(|| (switch, difference(&claimed, &used))));
+            gone.insert(switch, used.clone());
             delivered.push(used);
         }
         let delivered = union(&delivered);
@@ -343,6 +431,17 @@ impl Nomination {
             let denied =
                 difference(&before, &union([&used_by(engine, switch, &before, visits), &lost]));
             said.fenced.extend((!denied.ranges().is_empty()).then_some((switch, denied)));
+        }
+        if let Some(mut before) = before {
+            for (&switch, guarded) in &failing.guarded {
+                let own = gone.entry(switch).or_default();
+                *own = union([&*own, &intersection(guarded, &lost)]);
+            }
+            for (switch, gone) in gone {
+                let open = admitted(&mut before, switch, &gone, visits);
+                let closed = difference(&open, &admitted(engine, switch, &open, visits));
+                said.paused.extend((!closed.ranges().is_empty()).then_some((switch, closed)));
+            }
         }
         said.still_lost = with_a_loss(engine, &self.denying);
         said.lost.unknown = union(unknown.iter().chain([&said.lost.unknown]));

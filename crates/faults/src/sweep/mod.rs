@@ -19,6 +19,7 @@
 //! | `ahead`, `restored` | what is owed before a sweep has said so, and retired since a restore |
 //! | `denials` | which losses go on counting behind a deny |
 //! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
+//! | `shuts` | which of those were expected only until a link is back |
 //! | `lapses` | which of many are expected again after an overlap |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
 //! | `unseen` | which switches their sources have lost sight of |
@@ -44,6 +45,7 @@ mod payment;
 mod ranges;
 mod restored;
 mod shard;
+mod shuts;
 mod stand_in;
 mod supply;
 mod trail;

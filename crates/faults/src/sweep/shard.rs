@@ -4,20 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Edit, Expect, Footprint, Header, Key, KeyRange, Match, Moment, Name, Network, Op, Port,
-    Position, Scope, Step, SwitchId, VrfId,
+    Edit, Expect, Footprint, Header, Key, KeyRange, Match, Moment, Network, Position, Scope,
+    SwitchId, VrfId,
 };
 
 use super::acceptance::{Acceptances, Expectation, corners, header_in};
 use super::audits::{self, Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
-use super::debts::{Accepted, Debts, Demand, Headers, Owed, Shut, fields_of, tidy};
+use super::debts::{Accepted, Debts, Demand, Headers, Owed, fields_of, tidy};
 use super::deliveries::{Nominations, Said};
 use super::denials::{self, Denials};
 use super::leaks::Leaks;
 use super::moves::{Moves, Survey, Switches};
 use super::owing::{Account, Occasion};
 use super::ranges::{RangeMap, destinations, difference, intersection, outside, union};
+use super::shuts::shut_by;
 use super::supply::{Source, Supplier, Unsupplied, Window};
 use super::unseen::{self, Unseen};
 use super::{Sweep, Swept, Witnessed, hidden, payment};
@@ -86,6 +87,11 @@ pub(super) async fn sweep(
     let given_up = past.account.given_up();
     past.denials.note_waived(std::mem::take(&mut past.account.waived));
     past.account.check_conditions(&all_claimed);
+    if !sweep.debts.is_exact && from > Position(0) {
+        let since =
+            Moment { position: from, or_before: true, unix_ms: sweep.now_ms, ..Moment::default() };
+        past.account.pause_diverted(&claims, since, network);
+    }
     past.account.settle(&mut engine, &claims, sweep.now_ms);
     let gains = past.gains(&claims, &claimed, network);
     let (since_restore, owed) = (past.account.since_restore.take(), past.account.close());
@@ -216,24 +222,6 @@ pub(super) async fn sweep(
     })
 }
 
-/// The links that a step shuts at each switch. One whose edge port it shuts too has none, since its faults
-/// may be that port's.
-fn shut_by(step: &Step, network: &Network) -> BTreeMap<Name, Shut> {
-    let (mut all, mut mixed) = (BTreeMap::<Name, Shut>::new(), BTreeSet::new());
-    for (id, op) in step.ops() {
-        let (Op::SetPort { port, up: false }, switch) = (op, network.switch(id)) else { continue };
-        let Some(Port::Link { peer, .. }) = switch.ports.get(port) else {
-            mixed.insert(&switch.name);
-            continue;
-        };
-        for end in [&switch.name, network.switch_name(*peer)] {
-            all.entry(end.clone()).or_default().insert((switch.name.clone(), port.clone()));
-        }
-    }
-    all.retain(|switch, _| !mixed.contains(switch));
-    all
-}
-
 /// Cuts each debt into a part, and the rest.
 fn split(all: &[Owed], part_of: impl Fn(&Owed) -> Scope) -> (Vec<Owed>, Vec<Owed>) {
     let (mut parts, mut rest) = (Vec::new(), Vec::new());
@@ -302,7 +290,7 @@ impl Past {
             past.denials.note_moves(position, &moves, occasion.network);
             past.note_moves(&occasion.moment, &moves);
             let is_harmful = sweep.verdicts.is_harmful(position);
-            past.nominations.note((position, step), &moves, is_harmful, occasion.network);
+            past.nominations.note(&occasion, &moves, is_harmful);
             past.harmed.extend(is_harmful.then(|| moves.destinations(occasion.network)));
             sweep.verdicts.shown_at(position).for_each(|it| past.note_witness(it, &moves));
             past.note_losses(position, occasion.said);

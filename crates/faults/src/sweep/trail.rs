@@ -11,14 +11,15 @@ use std::slice::from_ref;
 use std::sync::Arc;
 
 use hopcheck_model::{
-    End, Expect, Fault, Header, Key, Kind, Match, Name, Network, Position, Prefix, Row, SwitchId,
+    Expect, Fault, Header, Key, Kind, Match, Name, Network, Position, Prefix, Row, SwitchId,
 };
 use hopcheck_oracle::{Finding, Site};
 
 use super::acceptance::Expectation;
-use super::audits::last_switch;
-use super::debts::{Headers, Overlap, Shut, fields_of};
+use super::audits::{lacks_a_live_port, last_switch};
+use super::debts::{Headers, Overlap, fields_of};
 use super::ranges::host_of;
+use super::shuts::{Ports, Shut};
 
 /// Stands among an overlap's digests while headers break its intent unalike, if they didn't before. Some
 /// that no trail follows then still have the mistake.
@@ -71,6 +72,8 @@ pub(super) struct Sight {
     pub findings: Vec<Finding>,
     /// If it has several black holes, the switches whose entries have a path to each.
     pub senders: Option<BTreeMap<String, BTreeSet<SwitchId>>>,
+    /// The ports that its rules name where none is live.
+    pub dead: Ports,
     pub is_delivered: bool,
     /// Its broken intents that no other header of its destination breaks in another way.
     pub alike: BTreeSet<Name>,
@@ -237,7 +240,7 @@ impl Trail {
         if let Some((all, shut)) =
             expectations.find_map(|it| Some((it.around(&self.header, witness)?, &it.shut)))
         {
-            let meant = Meant { expected_at: step, ..Meant::new(all, Shut::new()) };
+            let meant = Meant { expected_at: step, ..Meant::new(all, Shut::default()) };
             if kind == Kind::Loop && self.reshapes_an_unmeant_loop([before, after]) {
                 let steps = before.findings_of(topic).filter(|it| it.row == Row::On);
                 self.suspended.extend(
@@ -246,16 +249,19 @@ impl Trail {
             } else {
                 for fault in new {
                     let (cause, mut own) = meant.passed_to(fault, step);
-                    if fault.witness.paths.last().is_some_and(|it| it.end == End::NoLivePort) {
-                        own.shut.extend(
-                            last_switch(fault)
-                                .and_then(|it| shut.get(it))
-                                .into_iter()
-                                .flatten()
-                                .cloned(),
-                        );
-                    }
+                    let ports = last_switch(fault).filter(|_| lacks_a_live_port(fault));
+                    own.shut =
+                        Shut::of(ports.and_then(|it| shut.get(it)).cloned().unwrap_or_default());
                     self.meant.insert(cause, own);
+                }
+            }
+            // It has moved the header from a shut link to another dead port.
+            for fault in faults.iter().filter(|it| has(&before.faults, &it.cause)) {
+                let (own, ports) = (self.meant.get_mut(&fault.cause), after.dead_at(fault));
+                if let Some(own) = own.filter(|it| !it.shut.is_empty())
+                    && ports != before.dead_at(fault)
+                {
+                    own.shut = Shut::of(ports);
                 }
             }
             for (overlap, _) in
@@ -303,13 +309,16 @@ impl Trail {
         } else {
             let counted = if self.is_owed { &before.faults } else { &before.listed };
             let old = counted.iter().filter(|it| it.witness.topic() == topic);
-            let old: Option<Vec<_>> = old.map(|it| self.meant.get(&it.cause)).collect();
-            if let Some(all @ [.., meant]) = old.as_deref() {
-                let shut = all.iter().flat_map(|it| it.shut.iter().cloned()).collect();
+            let old: Option<Vec<_>> =
+                old.map(|it| Some((it, self.meant.get(&it.cause)?))).collect();
+            if let Some(all @ [.., (_, last)]) = old.as_deref() {
                 let is_provisional = kind == Kind::BlackHole && !after.is_delivered;
-                let meant = Meant { is_provisional, shut, ..Meant::clone(meant) };
-                let heirs = new.iter().filter(|it| has(&after.listed, &it.cause));
-                self.meant.extend(heirs.map(|it| meant.passed_to(it, step)));
+                let heirs = new.iter().filter(|it| has(&after.listed, &it.cause)).map(|heir| {
+                    let shut = before.shut_for(heir, all);
+                    Meant { is_provisional, shut, ..Meant::clone(last) }.passed_to(heir, step)
+                });
+                let heirs = Vec::from_iter(heirs);
+                self.meant.extend(heirs);
             }
         }
     }
@@ -350,6 +359,30 @@ pub(super) fn has(faults: &[Fault], cause: &str) -> bool {
 }
 
 impl Sight {
+    fn dead_at(&self, fault: &Fault) -> Ports {
+        let switch = last_switch(fault).filter(|_| lacks_a_live_port(fault));
+        self.dead.iter().filter(|it| Some(&it.0) == switch).cloned().collect()
+    }
+
+    /// What a fault inherits from the `old` ones. Its ways are those of the faults at its own switch, or
+    /// else of those to which that sent the header.
+    fn shut_for(&self, heir: &Fault, old: &[(&Fault, &Meant)]) -> Shut {
+        let at = last_switch(heir);
+        let has_one = old.iter().any(|it| last_switch(it.0) == at);
+        let id = at.and_then(|it| self.network.switch_id(it));
+        let parents = old.iter().filter(|(fault, _)| match has_one {
+            true => last_switch(fault) == at,
+            false => id.is_some_and(|it| self.sends(it, &fault.cause)),
+        });
+        let ways = parents.flat_map(|(fault, Meant { shut, .. })| {
+            let own = self.dead_at(fault).into_iter().filter(|it| shut.has(it, &self.network));
+            own.chain(shut.ways.iter().cloned())
+        });
+        let ways = Ports::from_iter(ways);
+        let all = old.iter().flat_map(|it| &it.1.shut.all).chain(&ways);
+        Shut { all: all.cloned().collect(), ways }
+    }
+
     fn entry_losses(&self) -> impl Iterator<Item = (SwitchId, &Finding)> {
         self.findings_of((Kind::BlackHole, None)).filter_map(|it| match it.site {
             Site::Entry(switch, _) => Some((switch, it)),

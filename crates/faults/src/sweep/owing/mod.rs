@@ -242,6 +242,9 @@ impl Account {
         for moved in routes.iter().filter(|it| occasion.loses(it)) {
             self.lose_behind_a_fence(occasion, &expected.whole, moved);
         }
+        for moved in moves.filters.iter().filter(|it| it.after.is_none()) {
+            self.lift_on_purpose(occasion, &expected.whole, moved);
+        }
         self.raise_fences(occasion, &expected.whole, news);
         // A switch that gives an address up on purpose doesn't speak for another that loses it.
         let given_up = routes.iter().filter(|it| occasion.loses(it)).flat_map(|it| {
@@ -263,6 +266,7 @@ impl Account {
             let ranges = lost.ranges().iter().flat_map(|&it| news(&demand_of(&fields), it));
             self.lose(occasion, moves, Headers::new(fields, difference(&ranges.collect(), &told)));
         }
+        self.pause(occasion, &expected.whole);
         routes.iter().for_each(|it| self.deny(occasion, it));
         let unknown = &occasion.said.lost.unknown;
         if let Some(witness) =
@@ -566,7 +570,7 @@ impl Account {
                     || debt.switch.is_none() && was_its_home
                     || matching.dst.is_some_and(|it| debt.names.claimed.covers(it.enclosing()));
                 let has_room = debt.retired_by.len() < MOST_RETIREMENTS
-                    && debt.retired_by.iter().all(|it| it.switch != *switch || it.is_a_fence());
+                    && debt.retired_by.iter().all(|it| it.switch != *switch || it.is_a_hold());
                 (is_older(debt) && is_about_it && has_room && is_within(demand, matching)).then(
                     || {
                         let mut debt = debt.clone();
@@ -728,6 +732,7 @@ impl Account {
         for (demand, range, debt) in left {
             self.debts.entry(demand).or_default().insert(range, debt);
         }
+        self.release(engine, claims, now_ms);
         self.lower_fences(engine, claims, now_ms);
         // The deliveries come first.
         let mut wanted = None;
@@ -749,6 +754,10 @@ impl Account {
 }
 
 impl Debt {
+    fn new(since: Arc<Moment>, switch: Option<Name>, names: Names) -> Self {
+        Self { since, switch, names, retired_by: Vec::new(), is_adopted: false, condition: None }
+    }
+
     fn debtor(&self) -> Option<&Name> {
         self.switch.as_ref().or(self.since.switch.as_ref())
     }
@@ -777,8 +786,7 @@ impl Debt {
 impl Occasion<'_> {
     fn debt(&self, switch: Option<SwitchId>, names: Names) -> Debt {
         let switch = switch.map(|it| self.network.switch_name(it).clone());
-        let (since, retired_by) = (self.moment.clone(), Vec::new());
-        Debt { since, switch, names, retired_by, is_adopted: false, condition: None }
+        Debt::new(self.moment.clone(), switch, names)
     }
 
     /// What a move that [loses](Self::loses) leaves owed, and where.

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::fabric::{Fabric, Play, RACKS};
+use super::fabric::{AGGREGATE, Fabric, Play, RACKS};
 use super::overlaps::{filter, unfilter};
 
 fn drain(play: &mut Play) {
@@ -61,6 +61,21 @@ fn one_that_paged_before_an_upgrade_is_owed_after_it() {
         assert_eq!(play.pages_for(RACKS[0]), paged);
         play.withdraw_everywhere(RACKS[0]);
         play.change("leaf1", [unfilter("drain")]);
+        play.assert_pages(RACKS[0]);
+        play.mend();
+    });
+}
+
+#[test]
+fn so_is_one_that_was_waived_then() {
+    Fabric::new().play(|play| {
+        play.scene.waive(AGGREGATE);
+        drain(play);
+        as_if_swept_by_0_7(play);
+        play.assert_silent();
+        play.withdraw_everywhere(RACKS[0]);
+        play.change("leaf1", [unfilter("drain")]);
+        play.scene.world.waivers.clear();
         play.assert_pages(RACKS[0]);
         play.mend();
     });

@@ -173,13 +173,45 @@ fn a_host_port_stays_shut_on_purpose_when_the_links_that_were_shut_with_it_retur
 }
 
 #[test]
-#[should_panic(expected = "10.1.1.0/24: {}")]
-fn known_issue_a_route_that_is_not_back_pages_while_another_link_of_that_shut_is_down() {
+fn a_route_that_is_not_back_pages_while_another_link_of_that_shut_is_down() {
     Fabric::new().play(|play| {
         let both = [port("d1", false), port("d2", false)].concat();
         play.mean("spine1", both, expect(Kind::BlackHole, AGGREGATE));
-        play.change("spine1", [unroute(RACKS[0])]);
+        play.change("spine1", [unroute(RACKS[0]), unroute(RACKS[1])]);
         play.mean("spine1", port("d1", true), expect(Kind::BlackHole, RACKS[1]));
         play.assert_pages(RACKS[0]);
+        assert_eq!(play.pages_for(RACKS[1]), [""; 0]);
     });
+}
+
+#[test]
+fn so_it_does_while_a_host_port_or_its_other_way_is_still_shut() {
+    for other in [&["up2"][..], &["up2", "h2"]] {
+        Fabric::new().play(|play| {
+            let all = other.iter().chain(&["up1"]).flat_map(|it| port(it, false));
+            play.mean("leaf1", Vec::from_iter(all), expect(Kind::BlackHole, AGGREGATE));
+            play.change("leaf1", [unroute(RACKS[1])]);
+            play.change("spine2", [unroute(RACKS[0])]);
+            play.assert_silent();
+            play.scene.leader.fail_over();
+            play.change("leaf1", port("up1", true));
+            play.assert_pages(RACKS[1]);
+            assert_eq!(play.pages_for(RACKS[0]), [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn a_route_that_is_moved_to_another_shut_link_waits_for_that_if_it_says_so() {
+    for is_meant in [true, false] {
+        Fabric::new().play(|play| {
+            for link in ["d1", "d2"] {
+                play.mean("spine1", port(link, false), expect(Kind::BlackHole, AGGREGATE));
+            }
+            let expected = is_meant.then(|| expect(Kind::BlackHole, RACKS[0]));
+            play.scene.world.submit_with("spine1", vec![via(RACKS[0], &["d2"])], expected);
+            play.change("spine1", port("d1", true));
+            assert_eq!(play.pages_for(RACKS[0]).is_empty(), is_meant);
+        });
+    }
 }

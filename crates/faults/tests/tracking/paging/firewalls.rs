@@ -3,7 +3,7 @@
 use hopcheck_model::Kind;
 use serde_json::{Value, json};
 
-use super::fabric::{Fabric, LEAVES, RACKS, SPINES, VIP, expect, via};
+use super::fabric::{AGGREGATE, Fabric, LEAVES, Play, RACKS, SPINES, VIP, expect, via};
 use super::overlaps::{filter, unfilter};
 use super::world::{port, route, unroute};
 
@@ -224,11 +224,101 @@ fn sources_that_were_always_dropped_keep_no_mended_translation_critical() {
 }
 
 #[test]
-#[should_panic(expected = "10.1.1.0/24: {}")]
-fn known_issue_a_firewalled_rack_pages_if_the_other_leaves_withdraw_it_before_the_spines() {
+fn a_firewalled_rack_pages_if_the_other_leaves_withdraw_it_before_the_spines() {
     firewalled().play(|play| {
         let all = LEAVES[1..].iter().chain(&SPINES).chain(&LEAVES[..1]);
         all.for_each(|it| _ = play.change(it, [unroute(RACKS[0])]));
         play.assert_pages(RACKS[0]);
+    });
+}
+
+fn withdraw_elsewhere(play: &mut Play) {
+    SPINES.iter().chain(&LEAVES[1..]).for_each(|it| _ = play.change(it, [unroute(RACKS[0])]));
+}
+
+#[test]
+fn or_behind_a_deny_once_that_is_lifted() {
+    for is_lifted_first in [false, true] {
+        firewalled().play(|play| {
+            let mut deny = fence(RACKS[0]);
+            deny["priority"] = 50.into();
+            play.change("leaf1", [deny]);
+            if !is_lifted_first {
+                withdraw_elsewhere(play);
+                play.assert_silent();
+            }
+            play.change("leaf1", [unfilter("fence")]);
+            withdraw_elsewhere(play);
+            play.assert_pages(RACKS[0]);
+            play.mend();
+        });
+    }
+}
+
+#[test]
+fn or_during_an_expected_shut_once_that_is_over() {
+    for (switch, ports) in [("leaf1", &["h1"][..]), ("leaf1", &["up1", "up2"]), ("spine2", &["d1"])]
+    {
+        let set = |up| Vec::from_iter(ports.iter().flat_map(|it| port(it, up)));
+        firewalled().play(|play| {
+            if switch == "spine2" {
+                play.mean("spine1", set(false), expect(Kind::BlackHole, AGGREGATE));
+            }
+            play.mean(switch, set(false), expect(Kind::BlackHole, AGGREGATE));
+            withdraw_elsewhere(play);
+            play.assert_silent();
+            play.scene.leader.fail_over();
+            play.change(switch, set(true));
+            play.assert_pages(RACKS[0]);
+            play.change("spine1", port("d1", true));
+            play.mend();
+        });
+    }
+}
+
+#[test]
+fn unless_it_was_retired_meanwhile_or_never_worked() {
+    let unreached = filter("new", json!({"dst": "10.1.9.0/24"}), "deny".into());
+    firewalled().and("leaf1", via("10.1.9.0/24", &["h1"])).and("leaf1", unreached).play(|play| {
+        play.mean("leaf1", port("h1", false), expect(Kind::BlackHole, AGGREGATE));
+        for other in SPINES.iter().chain(&LEAVES[1..]) {
+            play.mean(other, [unroute(RACKS[0])], expect(Kind::BlackHole, RACKS[0]));
+        }
+        play.change("leaf1", port("h1", true));
+        play.assert_silent();
+    });
+}
+
+#[test]
+fn another_switchs_bridge_hides_no_firewalled_rack() {
+    firewalled().with_bridge().play(|play| {
+        withdraw_elsewhere(play);
+        play.assert_pages(RACKS[0]);
+        play.mend();
+    });
+}
+
+#[test]
+fn nor_do_other_switches_denies() {
+    firewalled().play(|play| {
+        SPINES.iter().for_each(|it| _ = play.change(it, [fence(RACKS[0])]));
+        play.assert_silent();
+        withdraw_elsewhere(play);
+        SPINES.iter().for_each(|it| _ = play.change(it, [unfilter("fence")]));
+        play.assert_pages(RACKS[0]);
+        play.mend();
+    });
+}
+
+#[test]
+fn the_change_that_lifts_a_deny_can_retire_what_went_behind_it() {
+    Fabric::new().play(|play| {
+        play.change("leaf1", [fence(RACKS[0])]);
+        play.change("leaf2", [fence(RACKS[1])]);
+        RACKS[..2].iter().for_each(|it| play.withdraw_everywhere(it));
+        play.mean("leaf1", [unfilter("fence")], expect(Kind::BlackHole, AGGREGATE));
+        play.assert_silent();
+        play.change("leaf2", [unfilter("fence")]);
+        play.assert_pages(RACKS[1]);
     });
 }

@@ -30,11 +30,19 @@ struct Facts {
     meant: BTreeSet<Cause>,
     /// Those of them that took over while nothing delivered it.
     provisional: BTreeSet<Cause>,
-    /// For those that a shut left or that took over from such, the ports. They end when those are live.
-    shuts: BTreeMap<Cause, BTreeSet<(SwitchId, Name)>>,
+    /// For those that a shut left or that took over from such.
+    shuts: BTreeMap<Cause, Shut>,
     shared: Vec<Shared>,
     /// The entries' losses that nobody expected.
     strays: BTreeSet<Finding>,
+}
+
+/// Its fault is no longer meant once all the `ports` are live links, or one of the `ways` is.
+#[derive(Clone, Default)]
+struct Shut {
+    ports: BTreeSet<(SwitchId, Name)>,
+    /// Those by which a route led that has gone since.
+    ways: BTreeSet<(SwitchId, Name)>,
 }
 
 /// An expected fault that has a root cause in common with mistakes.
@@ -124,8 +132,9 @@ impl Model {
     /// A missing route that counts for nothing is no longer anyone's intent.
     pub fn note_sweep(&mut self) {
         for (header, facts) in &mut self.facts {
-            let is_over = |ports: &BTreeSet<_>| {
+            let is_over = |Shut { ports, ways }: &Shut| {
                 !ports.is_empty() && ports.iter().all(|it| self.now.is_live(it))
+                    || ways.iter().any(|it| self.now.is_live(it))
             };
             for (cause, _) in facts.shuts.extract_if(.., |_, ports| is_over(ports)) {
                 facts.meant.remove(&cause);
@@ -273,6 +282,33 @@ impl Facts {
         }
     }
 
+    /// A switch's route is due when a link is back by which that switch's packets went.
+    fn inherited(
+        &self,
+        header: &Header,
+        (heir, old): (&Cause, &BTreeSet<Cause>),
+        (cut, causes): (&Cut, usize),
+    ) -> Shut {
+        let (mut all, at) = (Shut::default(), cut.switch_of(heir));
+        let mut parents =
+            BTreeSet::from_iter(old.iter().filter(|it| cut.switch_of(it) == at).cloned());
+        if parents.is_empty() {
+            let entry = Vec::from_iter(at.filter(|it| RACKS.contains(it)));
+            parents = if causes == 1 { old.clone() } else { cut.losses(header, &entry, true) };
+        }
+        for (cause, Shut { ports, ways }) in self.shuts.iter().filter(|it| old.contains(it.0)) {
+            all.ports.extend(ports.iter().cloned());
+            if parents.contains(cause) {
+                let was_shut = |it: &_| {
+                    cut.far_end(it).is_some_and(|far| ports.contains(it) || ports.contains(&far))
+                };
+                all.ways.extend(cut.dead_ports(cause, header).into_iter().filter(was_shut));
+                all.ways.extend(ways.iter().cloned());
+            }
+        }
+        all
+    }
+
     fn follow_causes(&mut self, header: &Header, (kind, step): (Kind, &Step), cuts: [&Cut; 2]) {
         let of_kind = |cut: &Cut, is_due| {
             BTreeSet::from_iter(cut.causes(header, is_due).into_iter().filter(|it| it.0 == kind))
@@ -297,24 +333,26 @@ impl Facts {
             it.mistakes.extend(added.iter().filter(|_| !is_expected).cloned());
         }
         if is_expected {
-            let network = cuts[1].network();
             let shut = Vec::from_iter(step.ops().filter_map(|(switch, op)| match op {
                 Op::SetPort { port, up: false } => Some((switch, port.clone())),
                 _ => None,
             }));
-            let peer =
-                |(switch, port): &(SwitchId, Name)| match network.switch(*switch).ports.get(port) {
-                    Some(Port::Link { peer, .. }) => Some(*peer),
-                    _ => None,
+            for cause in &new {
+                let at = cuts[1].switch_of(cause).filter(|_| cause.1.ends_with("no live port"));
+                let is_its = |it: &&(SwitchId, Name)| {
+                    cuts[1].far_end(it).is_some_and(|far| at == Some(far.0) || at == Some(it.0))
                 };
-            for cause in &begun {
-                let at =
-                    cause.1.strip_suffix(" has no live port").and_then(|it| network.switch_id(it));
-                let at = at.filter(|&at| shut.iter().all(|it| it.0 != at || peer(it).is_some()));
-                let own = shut.iter().filter(|it| {
-                    peer(it).zip(at).is_some_and(|(peer, at)| at == peer || at == it.0)
-                });
-                self.shuts.insert(cause.clone(), own.cloned().collect());
+                let [was_dead, is_dead] = cuts.map(|cut| cut.dead_ports(cause, header));
+                if begun.contains(cause) {
+                    let ports = shut.iter().filter(is_its).cloned().collect();
+                    self.shuts.insert(cause.clone(), Shut { ports, ..Shut::default() });
+                } else if let Some(own) = self.shuts.get_mut(cause)
+                    && self.meant.contains(cause)
+                    && !own.ports.is_empty()
+                    && was_dead != is_dead
+                {
+                    *own = Shut { ports: is_dead, ..Shut::default() };
+                }
             }
             let steps = BTreeSet::from_iter(
                 had.iter().filter(|it| it.row == Row::On && has.contains(it)).cloned(),
@@ -334,9 +372,10 @@ impl Facts {
                 self.shared.push(Shared { kind, cause: Some(cause), mistakes: added.clone() });
             }
         } else if !counted.is_empty() && counted.is_subset(&self.meant) {
-            let shut = counted.iter().filter_map(|it| self.shuts.get(it)).flatten();
-            let shut = BTreeSet::from_iter(shut.cloned());
-            self.shuts.extend((&begun & &is_listed).into_iter().map(|it| (it, shut.clone())));
+            for heir in &begun & &is_listed {
+                let shut = self.inherited(header, (&heir, counted), (cuts[0], old.len()));
+                self.shuts.insert(heir, shut);
+            }
             self.meant.extend(&begun & &is_listed);
             if kind == Kind::BlackHole && !cuts[1].is_delivered(header) {
                 self.provisional.extend(&begun & &is_listed);
@@ -372,10 +411,52 @@ impl Cut {
         up.filter_map(|it| self.network().switch(switch).ports.get(it)).collect()
     }
 
-    fn is_live(&self, (switch, port): &(SwitchId, Name)) -> bool {
-        let is_up = |switch: &SwitchId, port| !self.tables[switch.index()].down.contains(port);
-        matches!(self.network().switch(*switch).ports.get(port),
-            Some(Port::Link { peer, peer_port }) if is_up(switch, port) && is_up(peer, peer_port))
+    fn far_end(&self, (switch, port): &(SwitchId, Name)) -> Option<(SwitchId, Name)> {
+        match self.network().switch(*switch).ports.get(port)? {
+            Port::Link { peer, peer_port } => Some((*peer, peer_port.clone())),
+            Port::Edge => None,
+        }
+    }
+
+    fn is_live(&self, end: &(SwitchId, Name)) -> bool {
+        let is_up =
+            |(switch, port): &(SwitchId, Name)| !self.tables[switch.index()].down.contains(port);
+        is_up(end) && self.far_end(end).is_some_and(|it| is_up(&it))
+    }
+
+    fn switch_of(&self, cause: &Cause) -> Option<SwitchId> {
+        self.network().switch_id(cause.1.split(' ').next()?)
+    }
+
+    /// The ports of the route that has no live one.
+    fn dead_ports(&self, cause: &Cause, header: &Header) -> BTreeSet<(SwitchId, Name)> {
+        let at = self.switch_of(cause).filter(|_| cause.1.ends_with("no live port"));
+        let own = |switch| {
+            let is_translator = switch == RACKS[0] && self.route(switch, header).is_some();
+            let seen = if is_translator { *header } else { self.seen(header) };
+            self.named_ports(switch, &seen).map(move |it| (switch, it.into()))
+        };
+        at.into_iter().flat_map(own).collect()
+    }
+
+    /// Only the translated header gets any further than its entry.
+    fn seen(&self, header: &Header) -> Header {
+        let is_outside = host(header) == OUTSIDE.parse().unwrap();
+        let is_translated = is_outside && self.route(RACKS[0], header).is_some();
+        if is_translated { headers().nth(6).unwrap() } else { *header }
+    }
+
+    fn named_ports(
+        &self,
+        switch: SwitchId,
+        header: &Header,
+    ) -> impl Iterator<Item = &str> + use<'_> {
+        let names = match self.route(switch, header).map(|it| it.1.forwarding()) {
+            Some(Action::Ports(ports)) => Some(ports),
+            Some(Action::Group(id)) => self.tables[switch.index()].groups.get(id),
+            _ => None,
+        };
+        names.into_iter().flat_map(|it| it.iter())
     }
 
     fn claimers(&self, header: &Header) -> Vec<SwitchId> {
@@ -419,10 +500,7 @@ impl Cut {
         let (named, mut causes) = (|it: SwitchId| self.network().switch_name(it), BTreeSet::new());
         for &entry in entries {
             for (switch, end) in self.oracle.ends_from(header, &[entry]) {
-                // Only the translated header gets any further than its entry.
-                let is_outside = host(header) == OUTSIDE.parse().unwrap();
-                let is_translated = is_outside && self.route(RACKS[0], header).is_some();
-                let seen = if is_translated { headers().nth(6).unwrap() } else { *header };
+                let seen = self.seen(header);
                 let mut filters = self.tables[switch.index()].filters.values();
                 let what = match end {
                     End::UnlinkedPort => "sends out of an unlinked port".into(),
