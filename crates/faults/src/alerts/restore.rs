@@ -141,7 +141,18 @@ impl Outbox {
         {
             alert.annotations.insert(UNSURE.into(), CUT_SHORT.into());
         }
-        self.take_lost(url, alerts, now_ms);
+        // However late it answers, what only it knows of goes on until a sweep has taken that in.
+        let ended = self.webhooks.get(url).into_iter().flat_map(Webhook::owed_ends);
+        let ended = BTreeSet::from_iter(ended.map(Alert::fingerprint));
+        let is_known = |it: &Alert| {
+            ended.contains(&it.fingerprint()) || self.alerts.contains_key(&it.fingerprint())
+        };
+        let (known, news): (Vec<_>, Vec<_>) = alerts.into_iter().partition(is_known);
+        self.take_lost(url, known, now_ms);
+        if !news.is_empty() && self.webhooks.get(url).is_some_and(|it| it.left_ms.is_none()) {
+            self.resync.get_or_insert_default().done = None;
+        }
+        self.take_lost(url, news, now_ms);
         self.webhooks.entry(url.into()).and_modify(|it| it.must_be_listed = false);
     }
 

@@ -112,18 +112,20 @@ impl Outage {
         all.map(|dst| KeyRange::of(header.vrf, dst)).collect()
     }
 
-    /// Whether it stands on the cut `at` less these changes. In doubt it does.
-    fn awaits_an_install(
+    /// The positions of those that may have mended it.
+    pub(super) fn changes_near(
         &self,
         changes: &[UninstalledChange],
-        (ledger, at): (&Ledger, Position),
+        must_be_watched: bool,
         network: &Network,
-    ) -> bool {
+    ) -> BTreeSet<Position> {
         let own = union([&self.sample.part, &self.watch(network)]);
         let near = changes.iter().filter(|it| {
-            it.is_watched && it.position > self.sample.opened.position && it.footprint.touches(&own)
+            (it.is_watched || !must_be_watched)
+                && it.position > self.sample.opened.position
+                && it.footprint.touches(&own)
         });
-        self.is_mended_by(&near.map(|it| it.position).collect(), (ledger, at), network)
+        near.map(|it| it.position).collect()
     }
 
     /// Whether it is mended only by a guess that a switch's source made as it lost sight of that.
@@ -164,7 +166,8 @@ impl Outage {
         Ok(headers.filter(|it| scope.holds(Key::of(it))).take(MOST_EDGES).collect())
     }
 
-    fn is_mended_by(
+    /// Whether it stands on the cut `at` less these steps. In doubt it does.
+    pub(super) fn is_mended_by(
         &self,
         steps: &BTreeSet<Position>,
         (ledger, at): (&Ledger, Position),
@@ -332,7 +335,11 @@ impl Pages {
             let at = self.debts.swept();
             let awaits_an_install = shares.is_empty()
                 && !is_unswept
-                && outage.awaits_an_install(&self.uninstalled, (ledger, at), network);
+                && outage.is_mended_by(
+                    &outage.changes_near(&self.uninstalled, true, network),
+                    (ledger, at),
+                    network,
+                );
             outage.mended_at = awaits_an_install.then_some(at);
             // A confirmation takes no position, so nothing else would call for the next sweep.
             self.is_stale |= awaits_an_install;

@@ -199,8 +199,15 @@ impl Pages {
         let over = Vec::from_iter(gone.iter().filter(is_over));
         self.sample_listing(listing, (&over, &grown), network);
         // It can then page as soon as its waiver ends.
-        let waived = gone.into_iter().filter(|it| it.is_waived(&asked.in_force, network));
-        self.samples.extend(waived.map(|it| Sample { is_listed: false, has_stood: true, ..it }));
+        let (waived, mended): (Vec<_>, Vec<_>) =
+            gone.into_iter().partition(|it| it.is_waived(&asked.in_force, network));
+        self.samples.extend(waived.into_iter().map(|it| Sample {
+            is_listed: false,
+            has_stood: true,
+            ..it
+        }));
+        let mended = mended.into_iter().filter(|it| it.awaited.is_empty());
+        self.samples.extend(mended.map(Sample::set_aside));
     }
 
     /// `gone` are the outages and samples that it has ended.

@@ -224,8 +224,9 @@ impl Pages {
 
     /// The root causes that this log has seen a change open unexpectedly. It knows better than a copy.
     fn unexpected_since_the_restore(&self) -> BTreeSet<&str> {
-        let all = self.samples.iter().chain(self.outages.iter().map(|it| &it.sample));
-        let own = all.filter(|it| self.debts.is_a_change_since_the_restore(it.opened.position));
+        let own = self
+            .unmended()
+            .filter(|it| self.debts.is_a_change_since_the_restore(it.opened.position));
         own.map(|it| it.fault.cause.as_str()).collect()
     }
 
@@ -295,8 +296,8 @@ impl Pages {
                 .lineage
                 .backup_ms()
                 .is_some_and(|it| (1..=lost.debts.adopted_ms()).contains(&it));
-        let all = lost.samples.iter().chain(lost.outages.iter().map(|it| &it.sample));
-        let unexpected = knows_the_backup.then(|| all.map(|it| it.fault.cause.clone()).collect());
+        let unexpected =
+            knows_the_backup.then(|| lost.unmended().map(|it| it.fault.cause.clone()).collect());
         lost.debts.append(lost.ahead);
         lost.inherited.into_iter().for_each(|it| self.inherit(it.source, it.reach, None));
         self.inherit(Source::Record(lost.debts.into()), Some(reach), unexpected);

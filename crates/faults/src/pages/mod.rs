@@ -14,6 +14,7 @@ mod listing;
 mod losses;
 mod outage;
 mod paging;
+mod repairs;
 mod sample;
 mod sight;
 mod verdicts;
@@ -76,7 +77,7 @@ pub struct Pages {
     unsure_ms: Option<u64>,
     /// The steps, unswept or unsampled, that only took back changes which were never installed.
     retractions: BTreeSet<Position>,
-    /// Those in the cut of the sweep that is being taken in.
+    /// Those in the cut of the last sweep that this leader has taken in.
     #[serde(skip)]
     uninstalled: Vec<UninstalledChange>,
     #[serde(skip)]
@@ -123,6 +124,7 @@ pub struct Conditions {
 struct Asked {
     base: Base,
     now_ms: u64,
+    after_ms: Option<u64>,
     in_force: Vec<Waiver>,
     weighed: BTreeSet<Name>,
     watches: Vec<Scope>,
@@ -267,6 +269,7 @@ impl Pages {
 
         let held = standing.iter().filter(|it| it.is_listed && it.is_held()).count();
         self.is_stale |= due.iter().filter(|&&it| self.samples[it].is_listed).count() > held;
+        self.is_stale |= standing.iter().any(Sample::is_aside);
         let mut indexes = 0..;
         self.samples.retain(|_| !indexes.next().is_some_and(|it| due.contains(&it)));
         let (firing, waiting): (Vec<_>, Vec<_>) =
@@ -323,6 +326,7 @@ impl Pages {
         let asked = Asked {
             base: head.base,
             now_ms: conditions.now_ms,
+            after_ms: conditions.after_ms,
             in_force: conditions.in_force(),
             weighed: granted.map(|it| it.id.clone()).collect(),
             watches: head.setup.iter().flat_map(|it| self.watches(&it.network)).collect(),
@@ -368,7 +372,7 @@ impl Pages {
                 self.inherited[..asked.inherited].iter_mut().for_each(|it| it.is_adopted = true)
             }
         }
-        self.samples.iter_mut().for_each(|it| it.is_unmodelled = false);
+        self.samples.iter_mut().for_each(|it| it.is_unmodelled &= !it.is_listed);
         self.listed = standing.iter().map(id_of).collect();
         self.found = found.iter().map(|it| (id_of(&it.fault), it.fault.clone())).collect();
         self.debts.repaid = touched_by(&uninstalled.changes, &self.debts.repaid);
@@ -378,7 +382,7 @@ impl Pages {
         });
         self.uninstalled = uninstalled.changes;
         self.take_listing((found, watched, grown), &asked, (&broken, earlier), (ledger, &network));
-        self.uninstalled = Vec::new();
+        self.review_repairs(&asked, ledger, &network);
         self.is_stale |= self.outages.iter().any(|it| !it.lookbacks.is_empty());
         self.drop_spare_samples();
         self.answered = Some(asked);
@@ -408,13 +412,14 @@ impl Pages {
             waived += usize::from(sample.is_dormant());
             let is_wanted = match sample.is_listed {
                 true => true,
+                false if sample.is_aside() => true,
                 false if sample.has_stood => waived <= MOST_WAIVED,
                 false => known.insert(sample.probe.clone()),
             };
             kept.extend(is_wanted.then_some(sample));
         }
         // It is stable, so those that a sweep has listed stay.
-        kept.sort_by_key(|it| !it.is_listed);
+        kept.sort_by_key(|it| (!it.is_listed, it.is_aside()));
         kept.truncate(MOST_KEPT);
         self.samples = kept.into_iter().rev().collect();
     }

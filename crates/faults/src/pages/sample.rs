@@ -51,7 +51,8 @@ pub(super) struct Sample {
     /// It is only suspected, until these switches have reported.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub awaited: BTreeSet<Name>,
-    /// It rests on a route that isn't modelled, so it waits for the next sweep.
+    /// It waits for the next sweep. If it is listed, it rests on a route that isn't modelled. Any other is
+    /// mended, but perhaps [only in the record](super::repairs).
     #[serde(default)]
     pub is_unmodelled: bool,
     /// A sweep took it for mild, but its step's verdict shows that it was delivered.
@@ -123,7 +124,7 @@ impl Sample {
 
     /// Whether it has been looked at, and no sweep lists it: it waits for a waiver to end.
     pub fn is_dormant(&self) -> bool {
-        self.has_stood && !self.is_listed
+        self.has_stood && !self.is_listed && !self.is_aside()
     }
 
     /// Whether it is a sweep's destinations that an older root cause has gained.
@@ -286,7 +287,7 @@ pub(super) fn part_of(witness: &Violation, network: &Network) -> Scope {
 
 impl Pages {
     /// Those of the samples that stand at `now` and count, each with its root cause. One whose finding
-    /// has had a break is dated anew.
+    /// has had a break is dated anew. Those that are mended are set aside, unless that is known to be installed.
     pub(super) fn examine(
         &self,
         ledger: &Ledger,
@@ -294,7 +295,32 @@ impl Pages {
         (now, now_ms): (Position, u64),
         is_late: &dyn Fn() -> bool,
     ) -> Result<Vec<Sample>, Error> {
-        let network = network_of(ledger)?;
+        // Its age is by the clock, so a repair counts even if its verdict is held up.
+        let (logged, mut mended) = (ledger.head().position, Vec::new());
+        if logged > now {
+            let probes = Vec::from_iter(samples.iter().map(|it| (logged, &it.probe)));
+            let mut lives = lives(ledger, &probes, logged, is_late)?.into_iter();
+            mended.extend(samples.extract_if(.., |_| lives.next().flatten().is_none()));
+        }
+        let (mut standing, others) =
+            self.examine_at(ledger, samples, (now, now_ms), false, is_late)?;
+        if !self.is_installed_through(logged) {
+            standing.extend(mended.into_iter().chain(others).map(Sample::set_aside));
+        }
+        Ok(standing)
+    }
+
+    /// Returns those that stand and count, and those that don't stand. If that cut `is_past`, the debts
+    /// say nothing of it.
+    pub(super) fn examine_at(
+        &self,
+        ledger: &Ledger,
+        samples: Vec<Sample>,
+        (now, now_ms): (Position, u64),
+        is_past: bool,
+        is_late: &dyn Fn() -> bool,
+    ) -> Result<(Vec<Sample>, Vec<Sample>), Error> {
+        let (network, mut mended) = (network_of(ledger)?, Vec::new());
         // Steps up to here are old enough to page, and their `expect` is in the debts.
         let settled = self.reading.through.min(self.debts.swept());
         let start = |it: &Sample| match it.has_stood {
@@ -303,17 +329,13 @@ impl Pages {
             false if it.lacks_its_step() => Position(it.seen.0.saturating_sub(1)),
             false => it.seen,
         };
-        // Its age is by the clock, so a repair counts even if its verdict is held up.
-        let logged = ledger.head().position;
-        if logged > now {
-            let probes = Vec::from_iter(samples.iter().map(|it| (logged, &it.probe)));
-            let mut lives = lives(ledger, &probes, logged, is_late)?.into_iter();
-            samples.retain(|_| lives.next().flatten().is_some());
-        }
         let probes = Vec::from_iter(samples.iter().map(|it| (start(it), &it.probe)));
         let (lives, mut standing) = (lives(ledger, &probes, now, is_late)?, Vec::new());
         for (mut sample, life) in samples.into_iter().zip(lives) {
-            let Some(Life { began, may_be_meant }) = life else { continue };
+            let Some(Life { began, may_be_meant }) = life else {
+                mended.push(sample);
+                continue;
+            };
             let Some(header) = sample.header().resolve(&network) else { continue };
             let mut is_plain = sample.is_listed || !may_be_meant;
             is_plain &= began.is_some() || sample.has_stood || sample.origin != Origin::Growth;
@@ -343,7 +365,7 @@ impl Pages {
             standing.extend(is_plain.then_some((sample, header)));
         }
         if standing.is_empty() {
-            return Ok(Vec::new());
+            return Ok((Vec::new(), mended));
         }
         let doubtful = standing.iter().map(|it| &it.0).filter(|it| it.is_of_an_unlinked_port());
         let others = doubtful.flat_map(|it| listed_headers(&it.fault.witness, &network));
@@ -352,17 +374,23 @@ impl Pages {
         let (mut unmodelled, mut named) = (UnmodelledRoutes::of(&engine), Vec::new());
         for (mut sample, header) in standing {
             sample.weigh(&mut engine, self.debts.owed_since(&header).is_some(), &network);
-            if self.name(&mut sample, &header, &mut engine) {
+            if self.name(&mut sample, &header, is_past, &mut engine) {
                 sample.awaited = self.blindness.awaited_by(&sample, ledger)?;
                 sample.is_unmodelled = unmodelled.explain(&sample, &header, ledger)?;
                 named.extend((sample.is_listed || !sample.is_unmodelled).then_some(sample));
             }
         }
-        Ok(named)
+        Ok((named, mended))
     }
 
     /// Gives a sample that stands its root cause and its blast radius, and says whether it counts.
-    fn name(&self, sample: &mut Sample, header: &Header, engine: &mut Engine) -> bool {
+    fn name(
+        &self,
+        sample: &mut Sample,
+        header: &Header,
+        is_past: bool,
+        engine: &mut Engine,
+    ) -> bool {
         let faults = engine.faults_of(header);
         let is_too_complex = faults.is_none();
         let nearest = sample.nearest(faults.unwrap_or_default());
@@ -376,7 +404,7 @@ impl Pages {
         if sample.is_listed {
             return true;
         }
-        let is_unswept = sample.opened.position > self.debts.swept();
+        let is_unswept = is_past || sample.opened.position > self.debts.swept();
         let owed = self.debts.owed_since(header);
         sample.steps.extend(owed.or(is_unswept.then_some(&sample.opened)).map(Culprit::of));
         let is_lost = sample.probe.kind == Kind::BlackHole && (is_unswept || owed.is_some());

@@ -1,9 +1,10 @@
 //! A change that the record has and its switch lacks neither ends a page nor begins one.
 
 use hopcheck_cluster::UninstalledChange;
-use hopcheck_model::{Footprint, VrfId};
+use hopcheck_model::{Footprint, Kind, VrfId};
 
 use super::cases::{HOSTS, Scene};
+use super::fabric::expect;
 use super::world::{port, route, unroute};
 
 impl Scene {
@@ -149,5 +150,45 @@ fn a_page_goes_on_while_only_a_pending_repair_has_mended_part_of_its_prefix() {
             scene.lead("tor1", &format!("10.0.0.{host}/32"), &["h"]);
         }
         assert_eq!(scene.pages_after_some_rounds(), 1, "{left}");
+    }
+}
+
+#[test]
+fn a_page_comes_back_if_its_repair_is_waited_for_only_after_a_sweep() {
+    for (switch, port) in [("spine1", "t2"), ("tor2", "h")] {
+        for is_waited_for in [true, false] {
+            let mut scene = Scene::new(Default::default());
+            scene.world.submit(switch, vec![route(HOSTS[0], "discard".into())]);
+            assert_eq!(scene.settle(), 1);
+            scene.lead(switch, HOSTS[0], &[port]);
+            scene.await_install(HOSTS[0]);
+            scene.leader.uninstalled.changes[0].is_watched = false;
+            assert_eq!(scene.pages_after_some_rounds(), 0);
+            scene.leader.fail_over();
+            scene.leader.uninstalled.changes[0].is_watched = is_waited_for;
+            assert_eq!(scene.pages_after_some_rounds(), usize::from(is_waited_for));
+            assert!(scene.leader.open_faults(&scene.world.ledger(), &[]).is_empty());
+            scene.leader.uninstalled.changes.clear();
+            assert_eq!(scene.settle(), 0);
+        }
+    }
+}
+
+#[test]
+fn an_outage_pages_although_its_repair_was_gated_before_it_came_of_age() {
+    for (switch, port) in [("spine1", "t2"), ("tor2", "h")] {
+        for (is_swept, is_meant) in [(false, false), (true, false), (false, true), (true, true)] {
+            let mut scene = Scene::new(Default::default());
+            assert_eq!(scene.settle(), 0);
+            let expected = is_meant.then(|| expect(Kind::BlackHole, HOSTS[0]));
+            scene.world.submit_with(switch, vec![route(HOSTS[0], "discard".into())], expected);
+            is_swept.then(|| scene.round());
+            scene.lead(switch, HOSTS[0], &[port]);
+            scene.await_install(HOSTS[0]);
+            assert_eq!(scene.leader.paged.len(), 0);
+            assert_eq!(scene.pages_after_some_rounds(), usize::from(!is_meant), "{is_swept}");
+            scene.leader.uninstalled.changes.clear();
+            assert_eq!(scene.settle(), 0);
+        }
     }
 }
