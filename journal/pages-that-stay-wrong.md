@@ -26,8 +26,6 @@ A prefix in a VRF that the backup lacks is known to be owed, but has no packets 
 |---|---|---|
 | A translation goes while its server's rack is denied | A fence needs a replay at the deny's step. Nominating all that is rewritten for each deny would soon pass the bound in an overlay | `known_issue_so_does_one_that_goes_while_its_server_is_denied` |
 | A firewalled address has an outage, and a port that was always denied is dropped too | A claim's debt is for whole addresses, and an alert for a lost prefix keeps its severity. Firewalled seeds 263, 564 and 781 show it, and 762 looks alike | `known_issue_ports_that_a_firewall_always_denied_are_never_critical` |
-| The tester `pages7`'s finds 4, 7, 9 and 10: a firewalled rack is lost in a safe step, behind a deny, after a shut, or under a bridge | No time. Only unsafe steps are replayed, and a spine's own packets keep the rack delivered through those | `known_issue_a_firewalled_rack_pages_if_the_other_leaves_withdraw_it_before_the_spines`, for 4 only |
-| Its find 11: another link of the same shut is still down | No time. A fault isn't tied to its route's own ports | `known_issue_a_route_that_is_not_back_pages_while_another_link_of_that_shut_is_down` |
 | Beside a firewalled rack, no critical alert names a translated or tunnelled address's black hole: firewalled seeds 143, 273, 291, 471, 693, 737 and 883 of 1,000 | Not traced | `known_issue_a_rewritten_address_pages_beside_a_firewalled_rack` |
 | K27: two expected breaks of one intent, over more prefixes than a sweep replays, after an overlap | The engine can tell two root causes apart, but an intent has one | `known_issue_two_expected_breaks_of_one_intent_are_silent_after_an_overlap` |
 | K26: the history is gone | [It says so](bugs/budget-paged-without-saying-so.md) | `an_expected_fault_is_silent_after_an_overlap_that_outlasts_the_history` |

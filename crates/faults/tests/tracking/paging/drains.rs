@@ -2,8 +2,9 @@
 
 use serde_json::json;
 
-use super::fabric::{AGGREGATE, Fabric, Play, RACKS};
+use super::fabric::{AGGREGATE, Fabric, Play, RACKS, VIP};
 use super::overlaps::{filter, unfilter};
+use super::world::port;
 
 fn drain(play: &mut Play) {
     play.change("leaf1", [filter("drain", json!({"dst": RACKS[0]}), "discard".into())]);
@@ -79,4 +80,19 @@ fn so_is_one_that_was_waived_then() {
         play.assert_pages(RACKS[0]);
         play.mend();
     });
+}
+
+#[test]
+fn but_not_the_sources_that_it_has_always_dropped() {
+    let attack = json!({"vrf": "default", "dst": VIP, "src": "198.51.100.7"});
+    Fabric::new().with_vip().and("leaf2", filter("attack", attack, "discard".into())).play(
+        |play| {
+            play.change("leaf1", port("h1", false));
+            play.assert_pages(VIP);
+            as_if_swept_by_0_7(play);
+            play.assert_pages(VIP);
+            play.change("leaf1", port("h1", true));
+            assert_eq!(play.pages_for(VIP), [""; 0]);
+        },
+    );
 }
