@@ -26,7 +26,7 @@ A prefix in a VRF that the backup lacks is known to be owed, but has no packets 
 |---|---|---|
 | A translation goes while its server's rack is denied | A fence needs a replay at the deny's step. Nominating all that is rewritten for each deny would soon pass the bound in an overlay | `known_issue_so_does_one_that_goes_while_its_server_is_denied` |
 | A firewalled address has an outage, and a port that was always denied is dropped too | A claim's debt is for whole addresses, and an alert for a lost prefix keeps its severity. Firewalled seeds 263, 564 and 781 show it, and 762 looks alike | `known_issue_ports_that_a_firewall_always_denied_are_never_critical` |
-| Beside a firewalled rack, no critical alert names a translated or tunnelled address's black hole: firewalled seeds 143, 273, 291, 471, 693, 737 and 883 of 1,000 | Not traced | `known_issue_a_rewritten_address_pages_beside_a_firewalled_rack` |
+| Beside a firewalled rack, no critical alert names a translated or tunnelled address's black hole: firewalled seeds 143, 273, 291, 471, 693, 737 and 883 of 1,000 | [Traced in part](bugs/rewritten-address-is-silent-beside-a-firewall.md) | `known_issue_a_rewritten_address_pages_beside_a_firewalled_rack` |
 | K27: two expected breaks of one intent, over more prefixes than a sweep replays, after an overlap | The engine can tell two root causes apart, but an intent has one | `known_issue_two_expected_breaks_of_one_intent_are_silent_after_an_overlap` |
 | K26: the history is gone | [It says so](bugs/budget-paged-without-saying-so.md) | `an_expected_fault_is_silent_after_an_overlap_that_outlasts_the_history` |
 | The middle of a range, beside an expected loop or black hole with its root cause | Only intents have the [check](bugs/middle-of-a-range-fell-silent.md) | `known_issue_so_does_it_beside_an_expected_black_hole` |

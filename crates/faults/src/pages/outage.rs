@@ -96,10 +96,11 @@ impl Outage {
         let has_worked =
             [witness.finding, self.finding.row].iter().flatten().any(|it| *it != Row::DeadEnd);
         let is_lost = witness.kind == Kind::BlackHole && !is_mild && has_worked;
-        let Some(vrf) = network.past_vrf_id(&witness.header.vrf) else { return };
+        // Other sources or ports may have been dropped all along. A sweep's witness may be one of those.
+        let Some(shown) = self.finding.header.resolve(network) else { return };
         if is_lost && opened.position <= debts.swept() {
             let whole = witness.addresses.iter().filter_map(|it| it.parse().ok());
-            whole.for_each(|dst| debts.owe_if_unknown((vrf, dst), opened));
+            whole.for_each(|dst| debts.owe_if_unknown((&shown, dst), opened));
         }
     }
 

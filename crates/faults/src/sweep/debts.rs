@@ -378,15 +378,18 @@ impl Debts {
         }
     }
 
-    /// Likewise for one that an alert shows, whatever delivered it. It leaves what is on record as it is.
-    pub(crate) fn owe_if_unknown(&mut self, (vrf, dst): (VrfId, Prefix), since: &Moment) {
+    /// Likewise for one that an alert shows, whatever delivered it, but only with the other fields of the
+    /// alert's header. It leaves what is on record as it is.
+    pub(crate) fn owe_if_unknown(&mut self, (shown, dst): (&Header, Prefix), since: &Moment) {
+        let vrf = shown.vrf;
         let part = Part { vrf, dst, names: Names::only(dst) };
         let mut known = self.owed.iter().flat_map(|it| &it.parts);
-        if !known.any(|it| it.vrf == vrf && it.dst.overlaps(dst)) {
+        let is_known = known.any(|it| it.vrf == vrf && it.dst.overlaps(dst));
+        if dst.family() == shown.family && !is_known {
             self.owed.push(Owed {
                 since: since.clone(),
                 switch: None,
-                demand: Demand::Delivery(Match::ANY),
+                demand: Demand::Delivery(fields_of(&only(shown))),
                 retired_by: Vec::new(),
                 is_adopted: false,
                 parts: vec![part],
@@ -628,6 +631,19 @@ impl Debts {
 /// Whether a debt comes from a lost log: from its record, or from an alert, which names no step.
 pub(super) fn is_inherited(is_adopted: bool, since: &Moment) -> bool {
     is_adopted || since.position == Position(0)
+}
+
+pub(super) fn only(header: &Header) -> Match {
+    let host = |address| Some(Prefix::host(header.family, address).into());
+    Match {
+        vrf: Some(header.vrf),
+        dst: host(header.dst),
+        src: host(header.src),
+        proto: Interval::only(header.proto.into()),
+        sport: Interval::only(header.sport),
+        dport: Interval::only(header.dport),
+        dscp: Interval::only(header.dscp.into()),
+    }
 }
 
 /// The same for any destination.

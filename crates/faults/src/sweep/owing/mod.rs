@@ -11,14 +11,14 @@ use std::sync::Arc;
 
 use hopcheck_engine::Engine;
 use hopcheck_model::{
-    Expect, Filter, Header, Interval, KeyRange, Kind, Local, LocalPrefixes, Match, Moment, Name,
-    Network, Prefix, Scope, Step, SwitchId, VrfId,
+    Expect, Filter, KeyRange, Kind, Local, LocalPrefixes, Match, Moment, Name, Network, Prefix,
+    Scope, Step, SwitchId, VrfId,
 };
 
 use super::Witnessed;
 use super::claims::{Claims, Handling, undeclared};
 use super::debts::{
-    Debts, Demand, Headers, Names, Owed, Part, Retirement, fields_of, is_inherited, step_of,
+    Debts, Demand, Headers, Names, Owed, Part, Retirement, fields_of, is_inherited, only, step_of,
 };
 use super::deliveries::{MOST_VISITS, Said};
 use super::hidden::{Hidden, is_unmodelled};
@@ -883,17 +883,4 @@ fn names_of(moved: &RouteMove) -> Option<Names> {
     let claimed = moved.before?.prefix;
     let longer = moved.after.map(|it| it.prefix).filter(|it| claimed.covers(*it));
     Some(Names { claimed, lost: longer.unwrap_or(claimed) })
-}
-
-fn only(header: &Header) -> Match {
-    let host = |address| Some(Prefix::host(header.family, address).into());
-    Match {
-        vrf: Some(header.vrf),
-        dst: host(header.dst),
-        src: host(header.src),
-        proto: Interval::only(header.proto.into()),
-        sport: Interval::only(header.sport),
-        dport: Interval::only(header.dport),
-        dscp: Interval::only(header.dscp.into()),
-    }
 }
