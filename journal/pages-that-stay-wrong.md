@@ -32,6 +32,8 @@ A prefix in a VRF that the backup lacks is known to be owed, but has no packets 
 | The middle of a range, beside an expected loop or black hole with its root cause | Only intents have the [check](bugs/middle-of-a-range-fell-silent.md) | `known_issue_so_does_it_beside_an_expected_black_hole` |
 | Headers that take over 4,096 matches with exceptions (K28), and a post that is over 15 minutes late | Not tried | None |
 
+A lead of `pages7` is no bug. A border denies a prefix, the spines null-route it, and the deny is deleted. All verdicts are safe, and it pages. But the border then delivers the prefix, so `audit` lists that black hole, and 0.7.0 pages for it too.
+
 ## The model's two exemptions
 
 A second reader named two in `paging/model.rs`.
