@@ -11,7 +11,7 @@ A change behind an awaited one counts as awaited too, since its sender may begin
 
 **Not chosen.** The cluster could refuse an agent's word for a clear change that a later one overwrites. But the agent would still confirm the second inverse, and the first one's own confirmation can overtake its report.
 
-**Left.** A new agent confirms neither, but reports the first install, so the second inverse has to be gated again. A first `wait` that comes over 250 ms late can still cross the confirmation, as for a value that the router has already. No fix was tried: a confirmation would have to say that it rests on nobody having waited.
+**Left.** A new agent confirms neither, but reports the first install, so the second inverse has to be gated again. A first `wait` that comes over 250 ms late can still cross the confirmation, as for a value that the router has already. No fix was tried: a confirmation would have to say that it rests on nobody having waited. `known_issue_a_first_wait_that_comes_just_after_a_reading…` is expected to fail.
 
 **Tests.** `an_inverse_that_is_being_installed_is_not_confirmed_because_a_later_one_replaces_it` and the next two, and `nor_if_its_sender_begins_to_wait_only_while_it_is_behind_another`, in `agent/src/reporter/tests/pending.rs`.
 

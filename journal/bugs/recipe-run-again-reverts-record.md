@@ -12,4 +12,4 @@
 
 **Test.** `but_if_it_counted_as_installed_time_does_not_end_its_inverse` in `fleet/installs/evidence.rs`.
 
-**Cost.** A sender whose first `wait` comes over 30 s late, and whose change then fails the gate, leaves an overdue inverse. In cluster format 1 no undo says whether anything was installed, so nothing changes there.
+**Cost.** A sender whose first `wait` comes over 30 s late, and whose change then fails the gate, leaves an overdue inverse. In cluster format 1 no undo says whether anything was installed, so nothing changes there, and nothing was tried: see `known_issue_in_format_1_the_inverse_of_a_clear_change_is_pending`.

@@ -23,4 +23,4 @@ Starting afresh was the other way. It would have made every recent gated value u
 
 **Cost.** One more round trip for such a reading. A pending change that the backup has is overwritten too, and has to be gated again.
 
-**Left,** by reading: a resync that was unanswered when the log was lost is sent again with its values, which stand until the agent's next reading. No fix was tried.
+**Left,** by reading: a resync that was unanswered when the log was lost is sent again with its values, which stand until the agent's next reading. No fix was tried. `known_issue_a_resync_that_is_unanswered_at_a_restore…` is expected to fail.

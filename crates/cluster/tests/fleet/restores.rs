@@ -85,3 +85,15 @@ fn intents_on_an_empty_base_are_no_new_base() {
     declare(&mut world, "web", 1);
     assert!(is_blind(&world, "s1"));
 }
+
+/// Its sender has hung before its first try, so it names no log.
+#[test]
+#[should_panic(expected = "the switch is trusted")]
+fn known_issue_an_untimed_resync_from_before_the_restore_leaves_its_switch_blind() {
+    let (mut world, _) = start(1, &THREE, Some(2));
+    let resync = crate::gate_blind::resync(1);
+    world.restore();
+    world.submit(resync);
+    world.verdict(world.sent.len() - 1);
+    assert!(is_blind(&world, "s1"), "the switch is trusted");
+}

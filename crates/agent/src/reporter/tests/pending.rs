@@ -490,3 +490,26 @@ fn a_pause_between_the_pieces_of_a_change_is_unchecked_if_they_are_for_the_same_
         assert_eq!(scene.settle(), if has_gap { unchecked().into() } else { Vec::new() });
     }
 }
+
+#[test]
+#[should_panic(expected = "its sender is installing it")]
+fn known_issue_a_first_wait_that_comes_just_after_a_reading_holds_back_a_reasserted_value() {
+    let mut scene = Scene::new();
+    let seq = scene.gate(&[added(0)]);
+    scene.settle();
+    scene.awaited.push(seq);
+    assert!(scene.reporter.installed() < seq, "its sender is installing it");
+}
+
+#[test]
+#[should_panic(expected = "it has the lost value")]
+fn known_issue_a_resync_that_is_unanswered_at_a_restore_brings_back_no_lost_value() {
+    let mut scene = Scene::new();
+    scene.gate(&[added(1)]);
+    scene.settle();
+    scene.reporter.handle_resync_needed();
+    let [resync] = scene.sent().try_into().unwrap();
+    scene.log.pop();
+    assert!(scene.deliver(resync));
+    assert_eq!(scene.record(), scene.router, "it has the lost value");
+}

@@ -498,3 +498,14 @@ fn a_new_leader_knows_which_steps_took_back_what_was_never_installed() {
     world.replace_leader_after(0);
     assert_eq!(world.leader.retractions(), []);
 }
+
+#[test]
+#[should_panic(expected = "it may be installed")]
+fn known_issue_in_format_1_the_inverse_of_a_clear_change_is_pending() {
+    let mut world = ring_world();
+    world.pass("s0", A);
+    world.must_be_clear("s0", 1);
+    world.take_back("s0", 1);
+    let inverse = world.wait("s0", 2);
+    assert_eq!(world.told(inverse), InstallAnswer::Clear, "it may be installed");
+}
