@@ -98,6 +98,10 @@ pub(super) struct Outbox {
     calls: u64,
     /// The highest number when the last call began.
     last_at_restart: u64,
+    /// The highest number that had gone out by then.
+    last_repeated: u64,
+    /// How many verdicts have come.
+    answers: u64,
     /// Each switch's highest `seq` that was recorded and has its verdict.
     recorded: HashMap<Name, Seq>,
     /// Likewise for timed reports, where the session reports no progress. A gateway signs their
@@ -208,6 +212,20 @@ impl Outbox {
         self.pending.iter().map(|(_, it)| it.line.len()).max().unwrap_or(0)
     }
 
+    pub fn window_lines(&self) -> usize {
+        self.window_lines
+    }
+
+    /// Whether a line that went out in an earlier call still lacks its verdict, and isn't held.
+    pub fn is_repeating(&self) -> bool {
+        let mut repeated = self.pending.iter().take_while(|it| it.0 <= self.last_repeated);
+        self.last_repeated > 0 && repeated.any(|(_, it)| it.is_in_window)
+    }
+
+    pub fn answers(&self) -> u64 {
+        self.answers
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pending.is_empty()
     }
@@ -217,6 +235,7 @@ impl Outbox {
     /// Lines that never went out stay as they are, so that a resync skips what follows it. But if any
     /// were held, the gateway may have stopped reading for that, so all are put in order.
     pub fn restart(&mut self) {
+        self.last_repeated = self.last_sent;
         let held_in =
             |it: &PendingLine| it.hold.as_ref().filter(|_| it.position.is_none()).map(|it| it.1);
         let held = self.pending.iter().filter(|(_, it)| held_in(it) == Some(self.calls));
@@ -330,6 +349,7 @@ impl Outbox {
                 events.push(Event::Acked { id: pending.id, position });
             }
         }
+        self.answers += response.verdicts.len() as u64;
         for message in response.verdicts {
             let verdict = message.decode_verdict().map_err(Error::from)?;
             self.give_up_held |= verdict.leaves_gap();

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use hopcheck_model::{
-    Action, Claim, Family, Hook, Match, Name, Op, Port, Prefix, Premise, Stage, Unmodelled,
+    Action, Claim, Family, Hook, Leads, Match, Name, Op, Port, Prefix, Premise, Stage, Subject,
+    Unmodelled,
 };
 
 use super::tree::{Key, Kind, ListEntry, Tree};
@@ -67,6 +68,8 @@ pub struct Exits {
     ports: BTreeSet<Name>,
     /// While these are up, the switch doesn't turn to a backup by itself.
     relied_on: BTreeSet<Name>,
+    /// Each next hop's address that the ports were worked out from, with its route.
+    pub resolved: BTreeSet<(Key, IpAddr)>,
 }
 
 pub type Groups = BTreeMap<Key, Result<Exits, Gap>>;
@@ -109,6 +112,34 @@ impl Exits {
         };
         self.relied_on.iter().map(stays_up).chain([set])
     }
+}
+
+/// The switch moves a recursive next hop along with the route to its address, which a change by hand doesn't say.
+/// That route has this rule, and its group these exits. Routes of either family may have the next hop.
+pub fn premises_of_next_hop(
+    (route, address): &(Key, IpAddr),
+    rule: &Op,
+    exits: &Exits,
+) -> Option<[Op; 2]> {
+    let Op::SetRoute { vrf, action, .. } = rule else { return None };
+    let action = match action {
+        Action::Group(_) => Action::Ports(exits.ports.iter().cloned().collect()),
+        other => other.clone(),
+    };
+    let (family, bits) = Family::split(*address);
+    Some(Family::ALL.map(|users| {
+        let users = Prefix::all(users);
+        let claim = Claim::Routes {
+            subject: Subject::Prefix(users),
+            vrf: *vrf,
+            dst: Prefix::host(family, bits),
+            arrivals: None,
+            leads: Leads::Exactly(Some(action.clone())),
+        };
+        let id = format!("{users} by {} {address}", route.owner).into();
+        let why = format!("the routes by the next hop {address} follow the route to that");
+        Op::SetPremise(Premise { id, claim, why }.into())
+    }))
 }
 
 impl Meaning<'_> {
@@ -177,10 +208,11 @@ impl Meaning<'_> {
         let mut exits = Exits::default();
         let (used, has_spares) = members(group);
         for index in used {
-            let Exits { ports, relied_on } =
+            let Exits { ports, relied_on, resolved } =
                 self.next_hop(&key.beside(Kind::NextHop, index), resolutions)?;
             exits.ports.extend(ports);
             exits.relied_on.extend(relied_on);
+            exits.resolved.extend(resolved);
         }
         let first = exits
             .ports
@@ -210,7 +242,10 @@ impl Meaning<'_> {
             .ok_or_else(|| Gap::Missing(format!("{address} has no route")))?;
         let entry = self.understood(&route, ROUTE_LEAVES)?;
         let group = route.group_of(entry).filter(|_| origin(entry) != "LOCAL");
-        self.group(&group.ok_or_else(|| unknown(&route, "leads to no neighbour"))?, resolutions + 1)
+        let group = group.ok_or_else(|| unknown(&route, "leads to no neighbour"))?;
+        let mut exits = self.group(&group, resolutions + 1)?;
+        exits.resolved.insert((route, address));
+        Ok(exits)
     }
 
     pub fn resolves_addresses(&self) -> bool {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use hopcheck_model::{Name, Op, Tables};
 
-use self::meaning::{Groups, Meaning};
+use self::meaning::{Groups, Meaning, premises_of_next_hop};
 pub use self::order::Held;
 use self::tree::{Key, Kind, Tree};
 pub use self::unconfirmed::Unconfirmed;
@@ -53,7 +53,7 @@ pub struct Aft {
     groups: Groups,
     /// Some next hop leads by way of a route.
     resolves_addresses: bool,
-    /// The ports' states and the doubts.
+    /// The ports' states, the doubts, and the premises of recursive next hops.
     other_rules: Vec<Op>,
     /// What each route and group that has changed since the last [`Self::take_change`] had then.
     taken: BTreeMap<Key, Vec<Op>>,
@@ -146,7 +146,7 @@ impl Aft {
         self.has_whole_change = false;
         self.tree.added.clear();
         let ports = self.interfaces.rules(&self.switch, &self.names);
-        let mut after = Vec::from_iter(self.meaning().doubts().chain(ports));
+        let mut after = Vec::from_iter(self.meaning().doubts().chain(ports).chain(self.premises()));
         let mut before = std::mem::replace(&mut self.other_rules, after.clone());
         for (key, rules) in std::mem::take(&mut self.taken) {
             before.extend(rules);
@@ -159,6 +159,16 @@ impl Aft {
     pub fn rules(&self) -> Vec<Op> {
         let own = self.groups.keys().chain(self.routes.keys()).flat_map(|it| self.rules_of(it));
         own.chain(self.other_rules.iter().cloned()).collect()
+    }
+
+    fn premises(&self) -> impl Iterator<Item = Op> {
+        let groups = self.groups.values().take_while(|_| self.resolves_addresses).flatten();
+        let resolved = BTreeSet::from_iter(groups.flat_map(|it| &it.resolved));
+        let premises = |next_hop: &(Key, _)| {
+            let Route { rule, group } = self.routes.get(&next_hop.0)?;
+            premises_of_next_hop(next_hop, rule, self.groups.get(group.as_ref()?)?.as_ref().ok()?)
+        };
+        resolved.into_iter().filter_map(premises).flatten()
     }
 
     fn rules_of(&self, key: &Key) -> Vec<Op> {

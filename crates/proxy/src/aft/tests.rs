@@ -34,7 +34,7 @@ struct Followed(Aft, Tables);
 impl Followed {
     fn new() -> Self {
         let network = r#"{"switches": [{"name": "s", "edge_ports": ["a", "b"]}, {"name": "t"}],
-            "links": [["s", "link", "t", "link"]]}"#;
+            "links": [["s", "link", "t", "link"]], "vrfs": ["default", "blue"]}"#;
         let (network, (vrfs, ports)) =
             (json::parse_network(network.as_bytes()).unwrap().into(), Default::default());
         let aft =
@@ -234,4 +234,41 @@ fn a_member_of_weight_0_is_a_backup() {
     switch.tell([group("1", &[(MEMBERS[0], "0"), (MEMBERS[1], "9")]), route(DST, &[(VIA, "1")])]);
     let claims = Vec::from_iter(switch.1.premises.by_id().values().map(|it| &it.claim));
     assert_eq!(claims, [&hopcheck_model::Claim::Port { port: "b".into(), up: true }]);
+}
+
+/// The VRFs in which a route by hand for a recursive next hop's address casts doubt.
+fn doubted_by_moving_a_next_hop(resolved_in: &str) -> Vec<Option<VrfId>> {
+    let mut switch = Followed::new();
+    let elsewhere = |entry: &str, leaves: Leaves| {
+        Notification::of(&format!("{}/{entry}", AFTS.replace("default", resolved_in)), leaves)
+    };
+    let gateway = [("state/ip-address", "10.9.9.9"), ("state/network-instance", resolved_in)];
+    switch.tell([next_hop("0", &gateway), group("1", &[(MEMBERS[0], "1")])]);
+    switch.tell([route(DST, &[(VIA, "1")])]);
+    let (vrf, at) = (switch.0.names.vrf(resolved_in).unwrap(), "10.9.9.9/32".parse().unwrap());
+    let moved = Action::Ports([Name::from("link")].into_iter().collect());
+    for port in ["a", "b"] {
+        switch.tell([
+            elsewhere("next-hops/next-hop[index=1]", &[(OUT, port)]),
+            elsewhere("next-hop-groups/next-hop-group[id=2]", &[(MEMBERS[1], "1")]),
+            elsewhere("ipv4-unicast/ipv4-entry[prefix=10.9.9.9/32]", &[(VIA, "2")]),
+        ]);
+        assert_eq!(switch.fate(DST), port);
+        let Tables { premises, routes, groups, .. } = &switch.1;
+        assert_eq!(premises.broken_at((vrf, at), Some((at, &routes[&(vrf, at)])), groups), []);
+    }
+    let broken = switch.1.premises.broken_at((vrf, at), Some((at, &moved)), &switch.1.groups);
+    broken.iter().map(|it| it.matching.vrf).collect()
+}
+
+#[test]
+fn a_recursive_next_hop_has_a_premise_that_follows_its_route() {
+    assert!(doubted_by_moving_a_next_hop("default").contains(&Some(VrfId(0))));
+}
+
+#[test]
+#[should_panic = "its users' VRF is not in doubt"]
+fn known_issue_so_has_one_that_is_resolved_in_another_vrf() {
+    let doubted = doubted_by_moving_a_next_hop("blue");
+    assert!(doubted.contains(&Some(VrfId(0))), "its users' VRF is not in doubt");
 }

@@ -385,3 +385,34 @@ fn a_deletion_and_an_update_at_one_instant_are_one_change() {
     fabric.tor1.publish(new);
     assert_eq!(fabric.verdicts(3), ["tor1 3 safe"]);
 }
+
+/// One of tor1's routes has the next hop 10.255.0.2, which it resolves by its own routes.
+#[test]
+fn a_change_by_hand_that_would_move_a_recursive_next_hop_is_not_safe() {
+    const GATEWAY: &str = "10.255.0.2/32";
+    let fabric = Fabric::starting_with(|tor1| {
+        let next_hop = format!("{AFTS}/next-hops/next-hop[index=9]");
+        tor1.publish(Notification::of(&next_hop, &[("state/ip-address", "10.255.0.2")]));
+        [group(9, 9), route("10.255.0.0/24", 2), route("10.1.1.0/25", 9)]
+            .into_iter()
+            .for_each(|it| tor1.publish(it));
+    });
+    let judge = |op: Value| {
+        let change = json!({"switch": "tor1", "ops": [op]}).to_string();
+        eventually("no switch is stale", || {
+            let mut verdicts = fabric.cluster.run("submit", &["--dry-run", "-"], &change).json();
+            verdicts.pop_if(|it| it["result"] != "unknown" || it["reason"] == "unmodelled")
+        })
+    };
+    let deliver = |dst| json!({"op": "set_route", "dst": dst, "action": "deliver"});
+    assert_eq!(judge(deliver("10.255.0.3/32"))["result"], "safe");
+    assert_eq!(judge(harness::route(GATEWAY, &["h"]))["result"], "safe");
+    for dst in [GATEWAY, "10.255.0.0/24"] {
+        assert_eq!(judge(deliver(dst))["result"], "unknown", "{dst}");
+    }
+
+    // No route has that next hop any more.
+    fabric.tor1.publish(route("10.1.1.0/25", 2));
+    fabric.verdicts(3);
+    assert_eq!(judge(deliver(GATEWAY))["result"], "safe");
+}
