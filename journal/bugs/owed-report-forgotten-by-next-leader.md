@@ -11,6 +11,6 @@ The same happened with no failover if the report clashed with one that had no st
 
 **Left.** A malformed report has no destinations. To doubt its switch for all packets was tried in the second session, and hid standing loops, against the contract's rule that a verdict is that of its cut.
 
-**Test.** `nor_under_the_next_leader_or_if_it_clashed…` in `fleet/gaps.rs`. The `known_issue_…` after it shows what is left.
+**Test.** `nor_under_the_next_leader_or_if_it_clashed…` in `fleet/gaps.rs`, seen to fail without each half. The `known_issue_…` after it shows what is left.
 
 **Cost.** A field at the end of `time.gaps.N`, which earlier releases pass over.
