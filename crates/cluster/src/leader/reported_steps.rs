@@ -34,6 +34,8 @@ struct Reported {
     footprint: Option<Footprint>,
     /// Once it is found to lack an earlier report, since when its switches have. Steps behind one gap share a wait.
     early_us: Option<u64>,
+    /// What dates a step, however long it waits.
+    came_us: u64,
 }
 
 impl ReportedSteps {
@@ -50,11 +52,17 @@ impl ReportedSteps {
         !self.busy.is_empty()
     }
 
-    pub fn push_step(&mut self, mut lines: Vec<((Tag, Sending), Change)>) {
+    pub fn push_step(&mut self, mut lines: Vec<((Tag, Sending), Change)>, came_us: u64) {
         lines.sort_by_key(|(_, it)| (it.switch, it.seq));
         let (senders, changes) = lines.into_iter().unzip();
         let step = Step { changes, ..Step::default() };
-        self.push(Reported { senders, footprint: Some(step.footprint()), step, early_us: None });
+        self.push(Reported {
+            senders,
+            footprint: Some(step.footprint()),
+            step,
+            early_us: None,
+            came_us,
+        });
     }
 
     /// Gives a single report back, unless it would seem held behind one that waits here.
@@ -67,6 +75,7 @@ impl ReportedSteps {
             step: change.into(),
             footprint: None,
             early_us: None,
+            came_us: u64::MAX,
         });
         None
     }
@@ -138,7 +147,7 @@ impl Leader {
         self.sequencer.has_taken(switch, seq) && self.sequencer.waits_for(switch, seq).is_none()
     }
 
-    fn take_reported(&mut self, Reported { senders, mut step, footprint, .. }: Reported) {
+    fn take_reported(&mut self, Reported { senders, mut step, footprint, came_us, .. }: Reported) {
         let earlier = senders.iter().find_map(|it| self.gating.gate.memory.refusal(it.1));
         let is_used = |it: &Change| self.sequencer.has_taken(it.switch, it.seq);
         if earlier.is_none() && (footprint.is_none() || step.changes.iter().all(is_used)) {
@@ -156,8 +165,10 @@ impl Leader {
             return;
         }
         self.take_decided();
-        let (position, stamp) =
-            self.sequencer.place(&step.changes, self.now_us).expect("nothing is in its way");
+        let (position, stamp) = self
+            .sequencer
+            .place_waited(&step.changes, came_us, self.now_us)
+            .expect("nothing is in its way");
         step.expect = self.waived_for(&step);
         let waiters = senders.into_iter().map(|(tag, _)| tag).zip(0..).collect();
         self.place(Placed { position, step: step.into(), stamp }, waiters, None);

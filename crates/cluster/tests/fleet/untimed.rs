@@ -121,6 +121,33 @@ fn nor_does_it_hide_the_loop_that_it_ends() {
     }
 }
 
+/// s0 turns away, behind a report of its own that waits for its turn. Then s1 turns to it.
+fn has_phantom_behind_a_report(way: &str, has_others: bool) -> bool {
+    let mut scene = Scene::new();
+    scene.report(route(0, 1, "10.0.8.0/24", "host"), 0);
+    scene.ticks(1);
+    scene.send(way, route(0, 2, PREFIX, "host"));
+    scene.ticks(2);
+    scene.report(route(1, 1, PREFIX, "left"), 0);
+    scene.ticks(1);
+    has_others.then(|| scene.send("report", route(2, 1, "10.0.6.0/24", "host")));
+    scene.alarms().0
+}
+
+#[test]
+fn one_that_is_held_behind_a_report_keeps_the_date_of_its_arrival() {
+    for way in ["report", "step"] {
+        assert!(!has_phantom_behind_a_report(way, false), "{way}");
+    }
+}
+
+/// No untimed step is dated before one with an earlier position.
+#[test]
+#[should_panic = "a phantom"]
+fn known_issue_and_so_it_does_if_another_untimed_change_passes_it() {
+    assert!(!has_phantom_behind_a_report("report", true), "a phantom");
+}
+
 #[test]
 fn and_it_waits_for_no_report() {
     let mut scene = Scene::new();

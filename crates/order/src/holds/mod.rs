@@ -28,6 +28,8 @@ pub(crate) struct Waiting<T> {
     pub twins: Vec<T>,
     /// Counts the changes in the order that they came.
     pub arrival: u64,
+    /// The date that it would have got with no time, if it hadn't had to wait.
+    pub came_us: u64,
     pub moment: Option<Moment>,
     pub released: bool,
     /// From [`Holds::rank`].
@@ -40,7 +42,8 @@ impl Waiting<()> {
         let (after, resync) = (change.after.clone(), change.may_skip());
         let ops = Vec::from_iter(resync.then_some(Op::Clear));
         let change = Change { after, resync, ..Change::new(change.switch, change.seq, ops) };
-        Self { change, tag: (), twins: Vec::new(), arrival: 0, moment: None, released: false, rank }
+        let (twins, arrival, came_us, moment, released) = Default::default();
+        Self { change, tag: (), twins, arrival, came_us, moment, released, rank }
     }
 }
 
