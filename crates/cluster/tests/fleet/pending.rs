@@ -488,6 +488,8 @@ fn so_is_an_untimed_resync_or_a_rollback_that_nobody_waits_for() {
             change = Change { resync: true, meta: None, ops, ..change };
         }
         lab.world.submit(change);
+        // Progress ahead of a resync would tell of a lost report, which has a line of its own.
+        lab.ticks(1);
         lab.s2_says.last_seq = Seq(2);
         lab.ticks(SECOND);
         if case == "awaited" {
