@@ -23,7 +23,15 @@ Loading the ACLs into the sweep's own plain tables was dropped on paper: it woul
 `paging/judge.rs` knows no rules, root causes or sweeps. For 30 headers it notes whether each of the from-scratch checker's findings began under an `expect`, and whether the header was delivered. It then holds the webhook's alerts to that.
 Its networks have a border with an ACL, NAT, tunnels, a declared bridge and an intent, and its histories have edits, waivers, failovers, shard cuts and sweeps at any moment. Its author also wrote the fixes.
 
-The suite runs 90 seeds, and the same with a firewalled rack. The eight of the first 1,000 that failed now pass, but all 1,000 weren't run again on the final code. [What is left](pages-that-stay-wrong.md) has the failures that are known.
+The suite runs 90 seeds, and the same with a firewalled rack. [What is left](pages-that-stay-wrong.md) has the failures that are known. The fourth session ran 4,000 histories. Earlier fixes were made against the first 1,000 seeds, so the second are the fairer measure.
+
+| seeds | plain: silent, needless | firewalled: silent, needless |
+|---|---|---|
+| 0 to 999 | 0, 0 | 7, 4 |
+| 1,000 to 1,999 | 2, 8 | 15, 18 |
+
+The plain silences are seeds 1466 and 1801, and weren't traced. All but three failed before that session's fixes too. In firewalled 1459 and 1665 a rack is back after an expected loss and its routes aren't, which now pages by design: the judge lacks that rule.
+Firewalled 1910 is a new silence of a translated address, and wasn't traced. No test has the seeds of the second thousand: set `HOPCHECK_FIRST_SEED` and `HOPCHECK_SEEDS`.
 
 On the old code it failed, but that run had two mistakes of its own, and wasn't repeated without them.
 
