@@ -28,7 +28,7 @@ The suite runs 90 seeds, and the same with a firewalled rack. [What is left](pag
 | seeds | plain: silent, needless | firewalled: silent, needless |
 |---|---|---|
 | 0 to 999 | 0, 0 | 7, 4 |
-| 1,000 to 1,999 | 2, 8 | 15, 18 |
+| 1,000 to 1,999 | 2, 8 | 16, 17 |
 
 The plain silences are seeds 1466 and 1801, and weren't traced. All but three failed before that session's fixes too. In firewalled 1459 and 1665 a rack is back after an expected loss and its routes aren't, which now pages by design: the judge lacks that rule.
 Firewalled 1910 is a new silence of a translated address, and wasn't traced. No test has the seeds of the second thousand: set `HOPCHECK_FIRST_SEED` and `HOPCHECK_SEEDS`.
