@@ -18,7 +18,7 @@ That left cause 2, and the moves themselves: each put a whole window of repeats 
 So a session with over 1,024 unanswered lines, some of which it has sent again, now stays for 250 ms, twice as long after each such move up to 16 s, and for as long as verdicts come. Its first move is as quick as ever.
 It also moves onto a connection of its own, which it can close.
 
-In development builds, on four cores of a machine with a load of about 170, the scene now ended with all 128,000 verdicts in 122 s, and gateways peaked at 125 MiB. Before, clients got nothing after the first 20 s. That is one run each.
+In development builds, on four cores of a machine with a load of about 170, the scene now ended with all 128,000 verdicts in 122 s, and gateways peaked at 125 MiB. Before, clients got nothing after the first 20 s. That is one run before and two after, and the script and its control pass.
 In another run, beside a test suite on the same cores, it had not ended after the script's 200 s. That run didn't record its progress.
 
 **Left.** The first call that a session leaves can stay open until its connection closes. So can each call of one that names its log, or has a proxy in between, since only gRPC will do then.
