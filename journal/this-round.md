@@ -3,7 +3,12 @@
 The round only fixes bugs, and has four sessions. All helpers and testers are models.
 [finds/open.tsv](finds/open.tsv) lists the open bugs that have scripts, and CI runs them as expected failures. Delete a row when you mend its bug.
 
-## Session 3 of 4 (2027-01-09): done. Session 4 is next, and is the last
+## Session 4 of 4 (2027-01-09): the last
+
+It brought the third session's last fixes back, and set the version to 0.8.0. [The release check](release-check-0.8.0.md) has the costs.
+This section is written before the session's last fixes.
+
+## Session 3 of 4 (2027-01-09)
 
 It brought the second session's fixes back. [What had kept them out](bugs/first-backlog-leaves-loops-unchecked.md) was an older bug, which is still open, and a fault of the checker.
 Also mended: two ways to lose changes, a false `safe` after a panic, K44, K53, most of the testers' finds on installs, pages and alerts, two causes of K54, and several stalls.
@@ -19,7 +24,7 @@ Also mended: two ways to lose changes, a false `safe` after a panic, K44, K53, m
 
 None found lost data. We undid two fixes: the wait for a shrinking lag, and the mark for a gNMI switch's missed states.
 
-### What comes next
+### What came next
 
 1. **Run first:** the simulation's wide seeds (`log`, `rejoining`, `histories`, `restores`, `lost-disks`, `congestion`), and seed 60207 on starved cores. Neither has met the back-off of elections together with the gate's fix.
 2. **Wrong answers in `open.tsv`:** fixes8 1 and 2, fixes7 1, 5 and 6, then pages7's.
