@@ -103,7 +103,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 
 These decide nothing.
 
-- Measurements: [measuring-0.7.0](measuring-0.7.0.md), [baseline](baseline.md), [command-timings](command-timings.md), [five-regions](five-regions.md), [thousand-machines](thousand-machines.md), [a-hundred-larkspurs](a-hundred-larkspurs.md).
+- Measurements: [release-check-0.8.0](release-check-0.8.0.md), [measuring-0.7.0](measuring-0.7.0.md), [baseline](baseline.md), [command-timings](command-timings.md), [five-regions](five-regions.md), [thousand-machines](thousand-machines.md), [a-hundred-larkspurs](a-hundred-larkspurs.md).
 - Reviews, all by models: [design-review](design-review.md), [changed-tests](changed-tests.md), [known-rows](known-rows.md), [promises-settled](promises-settled.md).
 - Damaged files: [damage](damage.md).
 - Races in the process tests: [flaky-tests](flaky-tests.md).
