@@ -245,7 +245,7 @@ fn tc_filters(qdiscs: &str) -> anyhow::Result<String> {
     // Most routers have none, which one process can show.
     let batch = String::from_iter(places.iter().map(|it| format!("filter show {it}\n")));
     if places.is_empty() || run("tc -batch -", &batch).is_ok_and(|it| it.is_empty()) {
-        return Ok(String::new());
+        return Ok(String::from_iter(places.iter().map(|it| format!("{it}\n"))));
     }
     let listing = |place: &String| {
         // If it has gone, another reading follows.

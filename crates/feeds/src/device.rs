@@ -12,8 +12,7 @@ use crate::policy::{Case, Policy};
 pub const DEFAULT_VRF: Name = Name::new_static("default");
 /// Where the default VRF's own addresses are.
 pub const LOCAL_TABLE: RoutingTable = RoutingTable::Other(Name::new_static("local"));
-/// In the name of the port by which an interface reaches one neighbour on a shared segment.
-pub const TO: &str = " (to ";
+pub use hopcheck_model::TO;
 const DEAD: &str = " (dead)";
 
 /// One end of a cable or a link.

@@ -1,7 +1,8 @@
 //! Proposals that the tables would pass, and a switch's interfaces show to be wrong.
 //!
 //! A management port is an edge port, so traffic that is sent out of it would count as delivered,
-//! though it reaches only its own subnet. And a deny can stop a port's neighbour discovery.
+//! though it reaches only its own subnet. And a deny can stop a port's neighbour discovery, or miss
+//! the ports that stand for its neighbours on a LAN.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,8 +10,12 @@ use std::sync::Arc;
 use crate::json::Malformed;
 use crate::typos::exits;
 use crate::{
-    Action, Change, Interface, Name, Network, Op, Port, PortSet, Prefix, Role, Step, SwitchId,
+    Action, Change, Filter, Interface, Name, Network, Op, Port, PortSet, Prefix, Role, Step,
+    SwitchId,
 };
+
+/// In a port's name, it comes between an interface and one of several neighbours on its segment.
+pub const TO: &str = " (to ";
 
 /// What the switches have declared of their ports, and their groups. Edits leave both alone.
 #[derive(Clone, Debug, Default)]
@@ -63,18 +68,24 @@ impl PortRoles {
         let mut own = self.for_changes(std::slice::from_ref(change));
         change.ops.iter().for_each(|op| own.learn(change.switch, op));
         own.0.get(&change.switch).map_or(Ok(()), |it| it.check(change, network))?;
-        if let Some((index, problem)) = own.stopped_discovery(change, network) {
+        if let Some((index, problem)) = own.misjudged_filter(change, network) {
             return Err(Malformed::new(&format!("ops[{index}]"), problem));
         }
         change.ops.iter().for_each(|op| self.learn(change.switch, op));
         Ok(())
     }
 
-    /// The operation that would stop neighbour discovery, if one would, and why it can't be judged.
-    pub fn stopped_discovery(&self, change: &Change, network: &Network) -> Option<(usize, String)> {
+    /// The operation whose filter would do more than the tables show, if one would, and why.
+    pub fn misjudged_filter(&self, change: &Change, network: &Network) -> Option<(usize, String)> {
         let interfaces = &self.0.get(&change.switch)?.interfaces;
         change.ops.iter().enumerate().find_map(|(index, op)| {
             let Op::SetFilter(filter) = op else { return None };
+            if let Some(part) = filter.missed_part(network, change.switch) {
+                let problem = format!(
+                    "its interface is on a LAN, so it would also meet the packets of {part:?}; add each such port to `ports`"
+                );
+                return Some((index, problem));
+            }
             let problem = format!(
                 "it would stop neighbour discovery on {:?}, and with that the port's IPv6 in both directions; name a protocol or addresses that leave it out, or use `hopcheck agent --propose`",
                 filter.stops_discovery(interfaces, network)?.name
@@ -128,6 +139,15 @@ impl Ports {
         let carries = |it: &Interface| matches!(it.role, Role::Port | Role::Data | Role::Outside);
         self.interfaces.iter().any(|it| it.vrf == *vrf && carries(it))
             && !dst.is_some_and(|dst| management_reaches(subnets, dst))
+    }
+}
+
+impl Filter {
+    /// A port that stands for a neighbour of one of its own. Lowered filters tell those apart by right.
+    fn missed_part<'a>(&self, network: &'a Network, switch: SwitchId) -> Option<&'a Name> {
+        let own = self.ports.as_ref().filter(|_| !self.may_be_a_piece())?;
+        let is_part = |name: &str| name.split_once(TO).is_some_and(|it| own.contains(it.0));
+        network.switch(switch).ports.keys().find(|it| is_part(it) && !own.contains(it))
     }
 }
 

@@ -114,14 +114,17 @@ impl<'a> Local<'a> {
     }
 
     fn judge(&mut self, step: &Step) -> (Judgement, bool) {
+        let (mut doubt, met) = self.engine.doubt_by_hand(step, &self.blind).unwrap_or_default();
+        doubt.doubt = met.map(|_| Reason::BlindSpot).or(doubt.doubt);
         let (undo, stirs) = (self.engine.inverse(step), self.engine.stirs());
-        let judgement = match self.blind.switches.is_empty() {
+        let mut judgement = match self.blind.switches.is_empty() {
             true => self.engine.judge(step),
             false => match self.engine.judge_and_meet(step, Depth::Alarm, &self.blind) {
                 (judgement, met) if met.is_none() || judgement.unexpected => judgement,
                 _ => Judgement { doubt: Some(Reason::BlindSpot), ..Judgement::default() },
             },
         };
+        judgement.merge(doubt);
         let is_proved_idle = stirs == self.engine.stirs();
         // The proof can't tell beside a loss, and a round is the smaller for each change in doubt.
         let is_plain =

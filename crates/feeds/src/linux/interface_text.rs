@@ -112,6 +112,8 @@ fn read_line(link: &mut IpLink, words: &[&str]) -> Option<()> {
             let settings = [
                 ("state", json!(after("state"))),
                 ("locked", json!(after("locked") == Some("on"))),
+                ("learning", json!(after("learning") != Some("off"))),
+                ("flood", json!(after("flood") != Some("off"))),
             ];
             link.linkinfo.info_slave_data = settings.map(|(key, it)| (key.into(), it)).into();
             link.linkinfo.info_slave_kind = "bridge".into();

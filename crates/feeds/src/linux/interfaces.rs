@@ -189,8 +189,10 @@ impl IpLinks {
             let member = |key| linkinfo.info_slave_data.get(key).unwrap_or(&Value::Null);
             let is_idle =
                 matches!(member("state").as_str(), Some("disabled" | "listening" | "learning"));
-            if linkinfo.info_slave_kind == "bridge" && (is_idle || *member("locked") == true) {
-                let why = "it is up, and its bridge takes no frames from it, or only known hosts'";
+            let is_for_known_hosts = *member("locked") == true
+                || *member("learning") == false && *member("flood") == false;
+            if linkinfo.info_slave_kind == "bridge" && (is_idle || is_for_known_hosts) {
+                let why = "it is up, and its bridge passes no frames by it, or only known hosts'";
                 for stage in [Stage::In, Stage::Out] {
                     self.add_unmodelled(
                         device,

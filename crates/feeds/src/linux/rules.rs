@@ -1,12 +1,12 @@
 //! Policy routing, from `ip rule` as JSON or as text.
 
-use hopcheck_model::{Action, Family, Interval, Match, Name, Prefix};
+use hopcheck_model::{Action, Family, Interval, Match, Name, Prefix, discovery_header};
 use serde_json::{Map, Value};
 
 use super::IpLinks;
 use super::nft::MARK;
 use super::routes::dscps_of_tos;
-use crate::device::{Device, RouteRule, RuleAction};
+use crate::device::{Address, Device, InterfaceKind, LOCAL_TABLE, RouteRule, RuleAction};
 use crate::files;
 use crate::policy::ranges::{self, Number};
 use crate::policy::{Case, OWN, Test, both};
@@ -34,8 +34,46 @@ pub fn add_rules(
     let mut rules = Vec::from_iter(rules);
     // The kernel lists them so, but an edited dump may not.
     rules.sort_by_key(|it| it.priority);
+    if family == Family::V4 {
+        doubt_diverted_arp(device, &rules);
+    }
     device.route_rules.insert(family, rules);
     Ok(())
+}
+
+/// A port answers ARP only if a lookup from the asker to its address ends in the `local` table.
+fn doubt_diverted_arp(device: &mut Device, rules: &[RouteRule]) {
+    let is_local = |it: &RouteRule| matches!(&it.action, RuleAction::Lookup { table, .. } if *table == LOCAL_TABLE);
+    let Some(local) = rules.iter().position(is_local) else { return };
+    let diverts = |it: &&RouteRule| match it.action {
+        RuleAction::Lookup { .. } | RuleAction::End(_) => true,
+        RuleAction::Goto(priority) => priority > rules[local].priority,
+        _ => false,
+    };
+    let mut mute = Vec::new();
+    for (name, port) in device.ports().filter(|it| !it.1.is_down && it.1.vrf.is_none()) {
+        let selects = |case: &Case, own: &Address| {
+            let zero = Interval::only(0);
+            let asked = discovery_header((own.ip, own.subnet), true, true);
+            let asked = Match { proto: zero, sport: zero, dport: zero, dscp: zero, ..asked };
+            case.condition.matching.overlaps(&asked)
+                && case.condition.arrivals.as_ref().is_none_or(|it| it.contains(name))
+                && case.tests.iter().all(|it| it.passes(0, 0) != Some(false))
+        };
+        let meets = |rule: &&RouteRule| {
+            port.addresses.iter().filter(|it| it.ip.is_ipv4()).any(|own| {
+                let mut cases = rule.selects.iter().flatten();
+                rule.is_inverted != (rule.selects.is_none() || cases.any(|it| selects(it, own)))
+            })
+        };
+        let first = rules[..local].iter().filter(diverts).find(meets);
+        let is_routed = port.kind == InterfaceKind::Port;
+        mute.extend(first.filter(|_| is_routed).map(|it| (name.clone(), it.priority)));
+    }
+    for (port, priority) in mute {
+        let why = "it comes before the `local` table, and may keep ARP from being answered";
+        device.doubt_neighbours(&port, Family::V4, &format!("ip rule {priority} on {port}"), why);
+    }
 }
 
 fn of_line(line: &str) -> anyhow::Result<Map<String, Value>> {

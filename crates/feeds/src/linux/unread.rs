@@ -36,15 +36,21 @@ const MERE_QUEUES: [&str; 23] = [
     "netem",
 ];
 
+/// Those of them that are there to sort packets by filters.
+const SORTERS: [&str; 3] = ["prio", "ets", "htb"];
+/// The hook that `tc filter show` lists if it is given none.
+const ROOT: &str = "";
+
 /// Call it once the device has its interfaces.
 pub(super) fn read(device: &mut Device, links: &IpLinks, dumps: &Dumps) -> anyhow::Result<()> {
-    let mut hooked = BTreeSet::new();
-    let has_filters = dumps.each(&["tc-filters.txt"], |text| {
+    let (mut hooked, mut listed) = (BTreeSet::new(), BTreeSet::new());
+    dumps.each(&["tc-filters.txt"], |text| {
         hooked.extend(acting_filters(text)?);
+        listed.extend(text.lines().filter_map(listed_hook));
         Ok(())
     })?;
     dumps.each(&["qdisc.txt"], |text| {
-        hooked.extend(acting_qdiscs(text, has_filters)?);
+        hooked.extend(acting_qdiscs(text, &listed)?);
         Ok(())
     })?;
     dumps.each(&["bpf.txt"], |text| {
@@ -117,25 +123,31 @@ impl IpLinks {
     }
 }
 
-/// From `tc qdisc`. With no dump of filters, a qdisc that exists only to hold them is taken to have some.
-fn acting_qdiscs(text: &str, has_filters: bool) -> anyhow::Result<Vec<(Name, Stage)>> {
+/// From `tc qdisc`. A hook that exists only to hold filters is taken to have some, unless they are `listed`.
+fn acting_qdiscs(
+    text: &str,
+    listed: &BTreeSet<(Name, Name)>,
+) -> anyhow::Result<Vec<(Name, Stage)>> {
     let mut acting = Vec::new();
     for line in text.lines().filter(|it| !it.trim().is_empty() && !it.starts_with([' ', '\t'])) {
         let words = Vec::from_iter(line.split_whitespace());
-        let ["qdisc", kind, _, "dev", name, ref settings @ ..] = words[..] else {
+        let ["qdisc", kind, handle, "dev", name, ref settings @ ..] = words[..] else {
             anyhow::bail!("{line:?} is not a qdisc; run `tc qdisc` again");
         };
         let is_lossy = settings.iter().any(|it| matches!(*it, "loss" | "corrupt"))
             || settings.windows(2).any(|it| matches!(it, ["limit", "0" | "0p" | "0b"]))
             || kind == "tbf" && settings.windows(2).any(drops_full_packets);
-        let stages: &[Stage] = match kind {
-            "ingress" | "clsact" if has_filters => &[],
-            "ingress" => &[Stage::In],
-            "clsact" => &[Stage::In, Stage::Out],
-            _ if MERE_QUEUES.contains(&kind) && !is_lossy => &[],
-            _ => &[Stage::Out],
+        let lacks = |hook: &str| !listed.contains(&(name.into(), hook.into()));
+        let is_listed_as_root = settings.first() == Some(&"root") && !lacks(ROOT);
+        let acts_on_leaving = match kind {
+            "ingress" => false,
+            "clsact" => lacks("egress"),
+            _ if is_lossy || !MERE_QUEUES.contains(&kind) => true,
+            _ => SORTERS.contains(&kind) && handle != "0:" && lacks(handle) && !is_listed_as_root,
         };
-        acting.extend(stages.iter().map(|&stage| (name.into(), stage)));
+        let acts_on_arrival = matches!(kind, "ingress" | "clsact") && lacks("ingress");
+        acting.extend(acts_on_arrival.then(|| (name.into(), Stage::In)));
+        acting.extend(acts_on_leaving.then(|| (name.into(), Stage::Out)));
     }
     Ok(acting)
 }
@@ -146,13 +158,30 @@ fn drops_full_packets(setting: &[&str]) -> bool {
     setting[0] == "burst" && bytes.is_some_and(|it| it < 1500)
 }
 
-/// Each listing of `tc filter show` follows a line with its arguments, such as `dev eth1 ingress`.
+/// Each listing of `tc filter show` follows a line with its arguments, such as `dev eth1 ingress`. This
+/// gives the interface, and `ingress`, `egress` or a handle.
+fn listed_hook(line: &str) -> Option<(Name, Name)> {
+    let ["dev", name, ref hook @ ..] = Vec::from_iter(line.split_whitespace())[..] else {
+        return None;
+    };
+    let hook = match hook {
+        [] => ROOT,
+        ["parent", "ffff:" | "ffff:fff2", ..] => "ingress",
+        ["parent", "ffff:fff3", ..] => "egress",
+        ["parent", handle, ..] => {
+            handle.strip_suffix('0').filter(|it| it.ends_with(':')).unwrap_or(handle)
+        }
+        [other, ..] => other,
+    };
+    Some((name.into(), hook.into()))
+}
+
 fn acting_filters(text: &str) -> anyhow::Result<Vec<(Name, Stage)>> {
     let (mut acting, mut place) = (Vec::new(), None);
     for line in text.lines().filter(|it| !it.trim().is_empty()) {
-        match Vec::from_iter(line.split_whitespace())[..] {
-            ["dev", name, "ingress"] => place = Some((Name::from(name), Stage::In)),
-            ["dev", name, ..] => place = Some((name.into(), Stage::Out)),
+        match listed_hook(line) {
+            Some((name, hook)) if hook == "ingress" => place = Some((name, Stage::In)),
+            Some((name, _)) => place = Some((name, Stage::Out)),
             _ if place.is_none() => {
                 anyhow::bail!("it must begin with a line like `dev eth1 ingress`")
             }

@@ -300,3 +300,20 @@ fn a_deletion_above_a_floating_route_is_in_doubt_and_so_is_a_shut_under_the_defa
     }
     dumped("").with_port_down("r", "Ethernet2").expect(&[("r 10.1.0.1", "unknown")]);
 }
+
+#[test]
+fn a_configuration_that_is_cut_short_is_refused() {
+    let interfaces = json!({"interfaces": {"Ethernet1": routed("10.0.1.1", 24)}}).to_string();
+    let routes = json!({"vrfs": {"default": {"routes": {}}}}).to_string();
+    for (end, is_whole) in [("!\nend\n", true), ("", false)] {
+        let config = format!("! Command: show running-config\n{ORDINARY}{end}");
+        let files = [
+            ("r/interfaces.json", &*interfaces),
+            ("r/routes.json", &routes),
+            ("r/config.txt", &config),
+        ];
+        let problem = Model::try_new(Format::Eos, &files).err().map(|it| format!("{it:#}"));
+        assert_eq!(problem.is_none(), is_whole, "{problem:?}");
+        assert!(problem.is_none_or(|it| it.contains("stops short")));
+    }
+}

@@ -67,7 +67,12 @@ fn policy_routing_is_followed_and_a_table_that_no_rule_names_is_idle() {
 #[test]
 fn the_standard_rules_count_in_the_order_that_they_have() {
     let moved = r#"[{"priority": 5, "src": "all", "table": "main"}, {"priority": 6, "src": "all", "table": "local"}]"#;
-    router("", &[("r/rule4.json", moved)]).expect(&[("r:lan 10.2.0.1", "delivered r:wan")]);
+    let packet = serde_json::json!({"from": "r", "port": "lan", "dst": "10.2.0.1"});
+    let trace = router("", &[("r/rule4.json", moved)]).trace(&packet);
+    let ends = trace.paths.iter().map(|it| (it.end, it.hops.last().unwrap().out.clone()));
+    assert_eq!(Vec::from_iter(ends), [(hopcheck_model::End::Delivered, Some("wan".into()))]);
+    // Such a router answers no ARP.
+    assert!(!trace.unmodelled.is_empty());
     let without_main = r#"[{"priority": 5, "src": "all", "table": "local"}]"#;
     router("", &[("r/rule4.json", without_main)]).expect(&[("r:lan 192.0.2.1", "no_route r")]);
     // The kernel misses a deleted rule only once another has been added.

@@ -113,6 +113,9 @@ fn a_bridges_member_may_be_up_and_take_nothing() {
         ("blocking locked off", "delivered b:lan"),
         ("disabled locked off", "unknown"),
         ("forwarding locked on", "unknown"),
+        ("forwarding learning on flood off", "delivered b:lan"),
+        ("forwarding learning off flood on", "delivered b:lan"),
+        ("forwarding learning off flood off", "unknown"),
     ] {
         let b = interfaces(2, "p: <UP,LOWER_UP>\n bridge")
             + &format!("3: m: <UP,LOWER_UP> master p\n bridge_slave state {member}");
@@ -146,5 +149,20 @@ fn a_tunnel_is_no_cable() {
         });
         linked(&[("a/interfaces.txt", &a), ("b/interfaces.txt", &b)])
             .expect(&[("a:lan 10.9.2.7", "unknown"), ("b:lan 10.9.2.7", "delivered b:lan")]);
+    }
+}
+
+#[test]
+fn a_rule_ahead_of_the_local_table_may_keep_arp_from_being_answered() {
+    for (rule, wanted) in [
+        ("9: from all iif p lookup 7", "delivered b:lan"),
+        ("3: from all iif lan fwmark 0x1 lookup 7", "delivered b:lan"),
+        ("3: from all to 10.9.2.128/25 lookup 7", "delivered b:lan"),
+        ("3: from all iif p lookup 7", "unknown"),
+    ] {
+        let rules = format!("{rule}\n5: from all lookup local\n32766: from all lookup main");
+        let routes = "10.0.0.0/24 dev p\n10.9.2.0/24 dev lan\ndefault via 10.9.2.9 dev lan table 7";
+        linked(&[("b/rules.txt", &rules), ("b/routes.txt", routes)])
+            .expect(&[("a:lan 10.9.2.7", wanted)]);
     }
 }

@@ -41,11 +41,16 @@ fn only_the_packets_that_meet_it_are_doubted() {
         ),
         (
             &filters(
-                "dev lan ingress\nfilter pref 1 matchall\n\taction order 1: gact action drop\n",
+                "dev lan egress\ndev lan ingress\nfilter pref 1 matchall\n\taction order 1: gact action drop\n",
             ),
             &[from_lan],
         ),
-        (&filters("dev lan egress\nfilter pref 1 bpf handle 0x1 direct-action id 7\n"), &[to_lan]),
+        (
+            &filters(
+                "dev lan ingress\ndev lan egress\nfilter pref 1 bpf handle 0x1 direct-action id 7\n",
+            ),
+            &[to_lan],
+        ),
         (
             &[("r/bpf.txt", "xdp:\n\ntc:\nlan(2) tcx/ingress guard prog_id 7\n\nnetfilter:\n\n")],
             &[from_lan],
@@ -90,4 +95,27 @@ fn an_ipv6_next_hop_must_be_on_the_neighbours_own_port() {
     let model = Model::new(Format::Linux, &files);
     let is_doubted = |dst| !model.trace(&json!({"from": "a", "dst": dst})).unmodelled.is_empty();
     assert_eq!(["fd07::1", "fd08::1"].map(is_doubted), [false, true]);
+}
+
+#[test]
+fn a_hook_whose_filters_are_not_listed_may_have_any() {
+    let (from_lan, to_lan) = ("lan 10.2.0.7", "wan 10.1.0.7");
+    let (clsact, prio) = ("clsact ffff: dev lan parent ffff:fff1", "prio 1: dev lan root bands 3");
+    for (qdisc, filters, wanted) in [
+        (clsact, "dev lan ingress", &[to_lan][..]),
+        (clsact, "dev wan ingress\ndev lan egress", &[from_lan]),
+        (clsact, "dev wan ingress", &[from_lan, to_lan]),
+        (
+            "ingress ffff: dev lan parent ffff:fff1",
+            "dev lan parent ffff:\n action drop",
+            &[from_lan],
+        ),
+        (prio, "dev lan ingress", &[to_lan]),
+        (prio, "dev lan root", &[to_lan]),
+        (prio, "dev lan parent 1:", &[]),
+        (prio, "dev lan", &[]),
+    ] {
+        let dumps = [("r/qdisc.txt", &*format!("qdisc {qdisc}")), ("r/tc-filters.txt", filters)];
+        assert_eq!(doubted(&dumps), wanted, "{dumps:?}");
+    }
 }

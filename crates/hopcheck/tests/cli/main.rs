@@ -41,6 +41,7 @@ mod remote;
 mod replay;
 mod searches;
 mod short_history;
+mod side_effects;
 mod stalled_client;
 mod step_files;
 mod storage;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Claim, Premise};
+use super::{Claim, Premise, Premises};
 use crate::Name;
 
 /// Such a premise is stored as a [`Claim::Multipath`] for the two names with this between them. No
@@ -26,5 +26,13 @@ impl Premise {
         let Claim::Multipath { port: both, .. } = &self.claim else { return false };
         both.split_once(GOES_WITH)
             .is_some_and(|(port, other)| down.contains(other) && !down.contains(port))
+    }
+}
+
+impl Premises {
+    /// The ports that this one goes down with.
+    pub fn ports_beneath<'a>(&'a self, port: &'a str) -> impl Iterator<Item = Name> {
+        let others = self.of_ports.keys().filter_map(|it| it.split_once(GOES_WITH));
+        others.filter(move |it| it.0 == port).map(|it| it.1.into())
     }
 }

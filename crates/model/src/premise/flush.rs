@@ -26,6 +26,25 @@ impl Premise {
         let claim = Claim::Multipath { port: format!("{port}{ENDING}").into(), up, within };
         Premise { id: id_of(port), claim, why: "a shut port's routes go with it".into() }
     }
+
+    pub fn is_of_a_flush_of(&self, port: &str) -> bool {
+        self.id == id_of(port)
+    }
+}
+
+impl Premises {
+    /// `None` if no dump or agent has given the port's state.
+    pub fn was_dumped_up(&self, port: &str) -> Option<bool> {
+        let Claim::Multipath { up, .. } = self.by_id.get(&id_of(port))?.claim else { return None };
+        Some(up)
+    }
+
+    /// Whether they show Linux with routes that no daemon mends, or puts back.
+    pub fn is_of_static_routes(&self, (network, switch): (&Network, SwitchId)) -> bool {
+        let ports = &network.switch(switch).ports;
+        let mut claims = self.of_ports.values().map(|it| &it.claim);
+        claims.any(|it| matches!(it, Claim::Multipath { port, .. } if ports.contains_key(port)))
+    }
 }
 
 fn id_of(port: &str) -> Name {

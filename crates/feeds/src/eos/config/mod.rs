@@ -43,6 +43,12 @@ impl<'a> RunningConfig<'a> {
             !interfaces.is_empty(),
             "it has no interface; run `show running-config` again"
         );
+        // A file that was put together from some sections has neither the heading nor the `end`.
+        let has_heading = text.lines().any(|it| it.trim_end() == "! Command: show running-config");
+        anyhow::ensure!(
+            !has_heading || lines.iter().any(|it| it.words == ["end"]),
+            "it stops short of its `end`; run `show running-config` again"
+        );
         for own in interfaces.values_mut() {
             let is_its = |it: &&ConfigLine| {
                 let name = it.words.strip_prefix(&["interface", "profile"]);

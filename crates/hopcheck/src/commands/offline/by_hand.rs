@@ -1,5 +1,5 @@
 //! Leaves a change by hand `unknown` where the tables can't show what it does: on a switch that an
-//! earlier release imported, or if it stops neighbour discovery.
+//! earlier release imported, or if its filter or opening does more than it says.
 
 use std::sync::Arc;
 
@@ -47,11 +47,13 @@ impl Checker for ByHand {
         // A timed change is a switch's own report.
         let mut by_hand = step.changes.iter().filter(|it| it.time_us.is_none());
         let detail = by_hand.find_map(|it| {
-            let stopped = || self.roles.stopped_discovery(it, &self.network).map(|it| it.1);
-            self.imports.doubt(it).map(String::from).or_else(stopped)
+            let misjudged = || self.roles.misjudged_filter(it, &self.network).map(|it| it.1);
+            self.imports.doubt(it).map(String::from).or_else(misjudged)
         });
         self.learn(step.ops());
-        let judgement = self.checker.judge(step);
+        let doubt = self.checker.doubt_by_hand(step);
+        let mut judgement = self.checker.judge(step);
+        judgement.merge(doubt);
         if detail.is_none() {
             return judgement;
         }

@@ -1,6 +1,6 @@
 //! One interface to the engine and to the from-scratch checker.
 
-use hopcheck_engine::{Audit, Engine};
+use hopcheck_engine::{Audit, Blind, Engine};
 use hopcheck_model::{Judgement, Network, Op, Scope, Step, SwitchId};
 use hopcheck_oracle::{Limits, Oracle};
 use std::sync::{Arc, Once};
@@ -33,6 +33,11 @@ pub trait Checker {
     fn audit(&mut self) -> Audit;
     fn unmodelled_switches(&self) -> usize;
 
+    /// As [`Engine::doubt_by_hand`]. The from-scratch checker allows for nothing unmodelled.
+    fn doubt_by_hand(&mut self, _: &Step) -> Judgement {
+        Judgement::default()
+    }
+
     /// The part of an audit that is about intents.
     fn audit_intents(&mut self) -> Audit {
         let mut audit = self.audit();
@@ -56,6 +61,10 @@ impl Checker for Engine {
 
     fn judge(&mut self, step: &Step) -> Judgement {
         Engine::judge(self, step)
+    }
+
+    fn doubt_by_hand(&mut self, step: &Step) -> Judgement {
+        Engine::doubt_by_hand(self, step, &Blind::default()).unwrap_or_default().0
     }
 
     fn audit(&mut self) -> Audit {

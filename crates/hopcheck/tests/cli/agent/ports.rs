@@ -494,3 +494,35 @@ fn a_subnet_is_a_links_no_more_once_an_edit_has_made_its_port_an_edge_port() {
     pair.edit(&edits.join(", "));
     eventually("its declaration ends", || (!is_local("10.2.2.0/24")).then_some(()));
 }
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn an_opening_is_judged_with_the_far_end_that_only_lacks_a_carrier() {
+    let mut pair = Pair::imported("ip route add default via 10.2.1.2");
+    pair.start_agent(SELDOM);
+    pair.start_agent_on("r2", SELDOM);
+    pair.batch("link set up2 down");
+    let is_shut = r#""set_port","port":"up2""#;
+    let until_far_end = |is_down: bool| {
+        eventually("r2 has followed", || {
+            let shown = pair.cluster.run("show", &["r2"], "").stdout;
+            (shown.contains(is_shut) == is_down).then_some(())
+        })
+    };
+    until_far_end(true);
+    pair.until_shown(is_shut, true);
+    let opening = json!({"switch": "r1", "ops": [{"op": "set_port", "port": "up2", "up": true}]});
+    let until_judged = |flag, code| {
+        eventually(&format!("the opening exits with {code}"), || {
+            let said = pair.cluster.run("submit", &[flag, "-"], &opening.to_string());
+            (said.code == code && said.stdout.contains("lack a carrier") == (code == 3))
+                .then_some(())
+        })
+    };
+    pair.sh("r2", "ip route add 10.7.0.0/24 via 10.2.2.1");
+    until_judged("--dry-run", 3);
+    pair.sh("r2", "ip route del 10.7.0.0/24");
+    until_judged("--if-safe", 0);
+    pair.batch("link set up2 up");
+    until_far_end(false);
+}
