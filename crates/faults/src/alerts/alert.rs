@@ -158,6 +158,13 @@ impl Alert {
         BTreeSet::from_iter(self.named()) == BTreeSet::from_iter(other.named())
     }
 
+    /// Their beginnings can't tell, since an Alertmanager keeps the first of two that overlap.
+    pub fn is_the_outage_of(&self, other: &Self) -> bool {
+        self.annotations.get("opened") == other.annotations.get("opened")
+            && self.names_as(other)
+            && self.loss == other.loss
+    }
+
     pub fn summary(&self) -> &str {
         self.annotations.get("summary").map_or("", String::as_str)
     }

@@ -199,7 +199,12 @@ impl Outbox {
 
     /// The next post to a webhook, which has one under way at most.
     pub fn poll_notification(&mut self, url: &str, now_ms: u64) -> Option<Notification> {
-        self.webhooks.get_mut(url)?.poll(&self.alerts, !is_alertmanager(url), now_ms)
+        self.webhooks.get_mut(url)?.poll(&self.alerts, !is_alertmanager(url), true, now_ms)
+    }
+
+    /// The same, for one that has yet to be listed. Its ends stay owed.
+    pub fn poll_without_ends(&mut self, url: &str, now_ms: u64) -> Option<Notification> {
+        self.webhooks.get_mut(url)?.poll(&self.alerts, !is_alertmanager(url), false, now_ms)
     }
 
     /// The webhook has taken a post that didn't come from here.

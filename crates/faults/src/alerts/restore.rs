@@ -141,12 +141,11 @@ impl Outbox {
         {
             alert.annotations.insert(UNSURE.into(), CUT_SHORT.into());
         }
+        if let Some(webhook) = self.webhooks.get_mut(url) {
+            alerts.retain(|it| !webhook.settle_end_of(it));
+        }
         // However late it answers, what only it knows of goes on until a sweep has taken that in.
-        let ended = self.webhooks.get(url).into_iter().flat_map(Webhook::owed_ends);
-        let ended = BTreeSet::from_iter(ended.map(Alert::fingerprint));
-        let is_known = |it: &Alert| {
-            ended.contains(&it.fingerprint()) || self.alerts.contains_key(&it.fingerprint())
-        };
+        let is_known = |it: &Alert| self.alerts.contains_key(&it.fingerprint());
         let (known, news): (Vec<_>, Vec<_>) = alerts.into_iter().partition(is_known);
         self.take_lost(url, known, now_ms);
         if !news.is_empty() && self.webhooks.get(url).is_some_and(|it| it.left_ms.is_none()) {
@@ -179,9 +178,12 @@ impl Outbox {
     }
 
     /// For an alert that begins: its fault may have been too young to page when the backup was made,
-    /// or come of mixing the backup's tables with present ones.
+    /// or come of mixing the backup's tables with present ones. A switch that is added again can lack
+    /// its own long after the others have resynced.
     pub(super) fn hold_for(&self, alert: &Alert) -> Option<Hold> {
-        let is_new = alert.position? > self.resync.as_ref()?.kept_through?.0;
+        let position = alert.position.filter(|_| self.generation > 0)?;
+        let kept_through = self.resync.as_ref().and_then(|it| it.kept_through);
+        let is_new = kept_through.is_none_or(|it| position > it.0);
         Some(Hold { is_new, ..Hold::default() })
     }
 

@@ -555,3 +555,41 @@ fn an_alertmanager_that_answers_only_after_the_resyncs_keeps_its_alerts_for_a_sw
         assert_eq!(manager.hear(outbox), usize::from(is_cut_short));
     }
 }
+
+#[test]
+fn an_end_that_the_backup_owes_resolves_its_own_outage_and_no_later_one() {
+    for (later, left) in [("a", 0), ("b", 1)] {
+        let (mut manager, mut lost) = (Manager::default(), Manager::outbox());
+        lost.fire(outage("critical", later));
+        let listed = lost.clone().poll_notification(MANAGER, 0).unwrap().for_alertmanager("c");
+        assert_eq!(manager.hear(&mut lost), 1);
+        let backup = &mut Manager::outbox();
+        page(backup, &["critical"]);
+        page(backup, &[]);
+        backup.handle_generation(1, Position(0));
+        assert!(backup.poll_without_ends(MANAGER, 0).is_none());
+        backup.fire(blind(0));
+        let mut due = backup.clone().poll_without_ends(MANAGER, 0).unwrap().alerts;
+        assert_eq!((due.pop(), due.len()), (Some((blind(0), None)), 0));
+        backup.handle_listed(MANAGER, serde_json::from_value(listed).unwrap(), "c", 0);
+        assert_eq!(backup.has_losses(), left == 1);
+        for _ in 0..2 {
+            assert_eq!(manager.hear(backup), 1 + left, "{later}");
+            backup.repeat(NAMING_MS);
+        }
+    }
+}
+
+#[test]
+fn a_fault_at_a_switch_that_is_added_again_after_the_resyncs_waits_for_its_own() {
+    let (outbox, alerts) = (&mut Manager::outbox(), [outage("critical", "a")]);
+    outbox.handle_generation(1, Position(0));
+    [0, 20_000].into_iter().for_each(|it| _ = follow(outbox, &[], &[], it));
+    assert!(outbox.resync.is_none());
+    let [own, other] = ["s0", "s1"].map(|it| [unsynced(it)]);
+    assert_eq!(follow(&mut outbox.clone(), &alerts, &other, 21_000), ["a"]);
+    assert_eq!(follow(outbox, &alerts, &own, 21_000), [""; 0]);
+    fail_over(outbox);
+    assert_eq!(follow(outbox, &alerts, &own, 22_000), [""; 0]);
+    assert_eq!(follow(outbox, &alerts, &other, 23_000), ["a"]);
+}

@@ -93,6 +93,21 @@ impl Webhook {
         self.sent_ends.clear();
     }
 
+    /// It has this alert firing. Returns whether it is owed the end of that very outage. The end of another
+    /// with those labels is dropped, since it would resolve this one.
+    pub fn settle_end_of(&mut self, listed: &Alert) -> bool {
+        let mut is_over = false;
+        for key in [listed.fingerprint(), spare_key(listed)] {
+            let end = self.news.get(&key).and_then(|it| it.end.as_ref());
+            match end.filter(|it| it.0.is_labelled_as(listed)) {
+                Some((ended, _)) if ended.is_the_outage_of(listed) => is_over = true,
+                Some(_) => _ = self.news.remove(&key),
+                None => {}
+            }
+        }
+        is_over
+    }
+
     pub fn owe_end(&mut self, alert: Alert, ended_ms: u64) {
         let ended_ms = ended_ms.max(alert.starts_ms);
         let last = self.last_ends.get(alert.name());
@@ -151,13 +166,20 @@ impl Webhook {
     }
 
     /// The news of one name. With `is_grouped`, the others of that name that fire come too.
-    pub fn poll(&mut self, firing: &Firing, is_grouped: bool, now_ms: u64) -> Option<Notification> {
+    pub fn poll(
+        &mut self,
+        firing: &Firing,
+        is_grouped: bool,
+        with_ends: bool,
+        now_ms: u64,
+    ) -> Option<Notification> {
         let (mut alerts, mut name) = (Vec::new(), None);
         for (key, news) in &mut self.news {
             let alert = news.end.as_ref().map_or_else(|| &firing[key].alert, |end| &end.0);
             // The last place is kept for one that fires, so that a full post of ends shows one.
             news.is_posted = alerts.len() < MOST_IN_A_POST - 1
                 && !news.is_held(key, firing)
+                && (with_ends || news.end.is_none())
                 && name.get_or_insert_with(|| alert.name().to_owned()) == alert.name();
             if news.is_posted {
                 alerts.push((alert.clone(), news.end.as_ref().map(|end| end.1)));

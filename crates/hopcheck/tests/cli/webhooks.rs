@@ -1,14 +1,17 @@
 //! How alerts reach their webhooks: in groups, through failures, and across a restore.
 
+use crate::alerts::waive_black_hole;
 use crate::faults::{delete, null};
 use crate::harness::webhook::{Pager, webhook, webhook_on, webhook_that_answers};
 use crate::harness::{Cluster, Run, base, change, eventually, fabric, free_ports, route};
 use hopcheck_needs::needs;
 use hopcheck_net::Config;
 use serde_json::{Value, json};
-use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 pub fn get(address: &str, path: &str) -> Option<String> {
     let (mut socket, mut answer) = (TcpStream::connect(address).ok()?, String::new());
@@ -405,6 +408,81 @@ fn lose_two_hosts_and_every_disk(after: &str) {
     restore(&mut cluster, &["log1", "log2", "log3"]);
     resync_with(&cluster, "10.9.0.2");
     manager.until_firing(&["10.9.0.1/32"]);
+}
+
+/// What a proxy in front of an Alertmanager does wrong.
+#[derive(Default)]
+struct Outages {
+    is_down: AtomicBool,
+    refuses_a_listing: AtomicBool,
+}
+
+/// Returns its URL.
+fn proxy_to(manager: &Alertmanager, outages: Arc<Outages>) -> String {
+    let (listener, address) = (TcpListener::bind("127.0.0.1:0").unwrap(), manager.address.clone());
+    let url = format!("http://{}/api/v2/alerts", listener.local_addr().unwrap());
+    let relay = move |mut client: TcpStream| -> std::io::Result<()> {
+        let (mut request, mut head) = (BufReader::new(client.try_clone()?), String::new());
+        while request.read_line(&mut head)? > "\r\n".len() {}
+        if outages.is_down.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        if head.starts_with("GET") && outages.refuses_a_listing.swap(false, Ordering::SeqCst) {
+            return client.write_all(b"HTTP/1.1 429 Busy\r\ncontent-length: 0\r\n\r\n");
+        }
+        let mut server = TcpStream::connect(&address)?;
+        server.write_all(head.as_bytes())?;
+        let mut answer = server.try_clone()?;
+        std::thread::spawn(move || std::io::copy(&mut answer, &mut client));
+        std::io::copy(&mut request, &mut server)?;
+        server.shutdown(Shutdown::Both)
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|it| _ = relay(it)));
+    url
+}
+
+#[needs("prometheus-alertmanager")]
+#[test]
+fn an_end_that_the_backup_owes_leaves_a_newer_alert_with_its_labels_firing() {
+    restore_a_backup_that_owes_an_end(false);
+}
+
+#[needs("prometheus-alertmanager")]
+#[test]
+fn and_so_it_does_if_the_first_listing_is_refused() {
+    restore_a_backup_that_owes_an_end(true);
+}
+
+fn restore_a_backup_that_owes_an_end(is_refused: bool) {
+    let ((port, _reserved), outages) = (free_ports(), Arc::new(Outages::default()));
+    let (manager, mut cluster) = (Alertmanager::start(port), Cluster::fabric(&[]));
+    alert_to(&cluster, &[&proxy_to(&manager, outages.clone())]).exits(0);
+    let aggregates =
+        |seq| ["tor1", "tor2", "spine1", "spine2"].map(|it| null(it, seq, "10.9.0.0/16"));
+    cluster.submit(&aggregates(1).concat()).exits(0);
+    let lose = |seq, host: &str| {
+        let add = change("tor2", seq, &[route(host, &["h"])]);
+        cluster.submit(&(add + &delete("tor2", seq + 1, host))).exits(1);
+        manager.until_firing(&[&format!("{host}/32")]);
+    };
+    lose(2, "10.9.0.1");
+    until_metric(&cluster, "cluster_unsent_alerts", 0.0);
+    outages.is_down.store(true, Ordering::SeqCst);
+    waive_black_hole(&cluster, "10.9.0.1");
+    until_metric(&cluster, "cluster_unsent_alerts", 1.0);
+    back_up(&cluster);
+    outages.is_down.store(false, Ordering::SeqCst);
+    manager.until_firing(&[]);
+    lose(4, "10.9.0.2");
+    // This one ends once the restored cluster has judged all that it was told of.
+    cluster.submit(&null("spine1", 2, "10.1.2.1")).exits(1);
+    manager.until_firing(&["10.1.2.1/32", "10.9.0.2/32"]);
+
+    outages.refuses_a_listing.store(is_refused, Ordering::SeqCst);
+    restore(&mut cluster, &["log1", "log2", "log3"]);
+    resync_all(&cluster, &aggregates(0).concat()).exits(0);
+    manager.until_firing(&["10.9.0.2/32"]);
+    assert!(!outages.refuses_a_listing.load(Ordering::SeqCst));
 }
 
 /// A healthy receiver may answer a probe with 404 too, so only a post can tell.

@@ -26,8 +26,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// How often the leader is asked for its blind spots.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_secs(2);
-/// A former webhook is tried ever more seldom, down to this.
+/// A former webhook, or a listing, is tried ever more seldom, down to this.
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
+/// An end may have the labels of a lost alert, so ends wait for a listing, unless that has failed for
+/// this long while posts are taken. A proxy may never let one through.
+const LISTING_PATIENCE: Duration = Duration::from_secs(30);
 /// A webhook with nothing to take is probed, so that it isn't first found dead in an outage.
 const PROBE_EVERY: Duration = Duration::from_secs(15);
 const REPEAT: Duration = Duration::from_secs(60);
@@ -84,6 +87,8 @@ struct Contact {
     called: Option<Instant>,
     /// Why that failed, and since when they have.
     failure: Option<(String, Instant)>,
+    /// When it first and last took a post, but didn't list its alerts.
+    unlisted: Option<(Instant, Instant)>,
 }
 
 enum Answer {
@@ -211,7 +216,16 @@ impl Sender {
             if !contact.is_ready(is_former) {
                 continue;
             }
-            if let Some(mut due) = self.outbox.poll_notification(&url, now_ms) {
+            // A post would replace what it has under the same labels.
+            if must_be_listed && contact.is_ready_to_list() {
+                calls.push((url, Box::new(|url| web::list(url).map(Answer::Listed))));
+                continue;
+            }
+            let due = match must_be_listed && !is_former && contact.may_yet_list() {
+                true => self.outbox.poll_without_ends(&url, now_ms),
+                false => self.outbox.poll_notification(&url, now_ms),
+            };
+            if let Some(mut due) = due {
                 let (ledger, log) = (node.ledger.clone(), restores::ancestry(node));
                 let (console, source) = (node.config.console_url(), source.to_owned());
                 let post = move |url: &str| {
@@ -223,8 +237,6 @@ impl Sender {
                     web::post(url, line(&body)).map(|()| Answer::Taken)
                 };
                 calls.push((url, Box::new(post)));
-            } else if must_be_listed {
-                calls.push((url, Box::new(|url| web::list(url).map(Answer::Listed))));
             } else if !is_former && (contact.failure.is_some() || contact.has_rested(PROBE_EVERY)) {
                 calls.push((url, Box::new(|url| web::probe(url).map(|()| Answer::Alive))));
             }
@@ -238,11 +250,17 @@ impl Sender {
         (contact.is_busy, contact.called) = (false, Some(now));
         match answer {
             Ok(Answer::Taken) => self.outbox.handle_sent(&url),
-            Ok(Answer::Listed(listed)) => {
-                if listed.is_none() {
-                    tracing::warn!("an Alertmanager won't list its alerts, so lost ones may stay");
+            Ok(Answer::Listed(Some(listed))) => {
+                contact.unlisted = None;
+                self.outbox.handle_listed(&url, listed, source, now_ms);
+            }
+            Ok(Answer::Listed(None)) => {
+                if contact.unlisted.is_none() {
+                    tracing::warn!(
+                        "an Alertmanager won't list its alerts, and will be asked again"
+                    );
                 }
-                self.outbox.handle_listed(&url, listed.unwrap_or_default(), source, now_ms);
+                contact.unlisted = Some((contact.unlisted.map_or(now, |it| it.0), now));
             }
             // An Alertmanager's probe is a post.
             Ok(Answer::Alive) if is_alertmanager(&url) => self.outbox.handle_proved(&url),
@@ -281,6 +299,16 @@ impl Contact {
             None => Duration::ZERO,
         };
         !self.is_busy && self.has_rested(pause)
+    }
+
+    fn is_ready_to_list(&self) -> bool {
+        self.unlisted.is_none_or(|(first, last)| {
+            last.elapsed() >= (last - first).clamp(RETRY, LONGEST_RETRY)
+        })
+    }
+
+    fn may_yet_list(&self) -> bool {
+        self.unlisted.is_none_or(|(first, last)| last - first < LISTING_PATIENCE)
     }
 
     fn has_rested(&self, pause: Duration) -> bool {

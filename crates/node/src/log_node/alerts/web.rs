@@ -30,15 +30,16 @@ pub fn probe(url: &str) -> Result<(), String> {
     (status != StatusCode::UNAUTHORIZED).then_some(()).ok_or_else(|| answered(status))
 }
 
-/// The alerts that an Alertmanager has firing, silenced ones too. `None` if it won't say.
+/// The alerts that an Alertmanager has firing, silenced ones too. `None` if it takes posts, but didn't say.
 pub fn list(url: &str) -> Result<Option<Vec<Listed>>, String> {
+    listed(url).map_or_else(|| probe(url).map(|()| None), |it| Ok(Some(it)))
+}
+
+fn listed(url: &str) -> Option<Vec<Listed>> {
     let request = agent().get(url).query("filter", r#"alertname=~"Hopcheck.*""#);
-    let mut response = reached(request.call())?;
-    if !response.status().is_success() {
-        return Ok(None);
-    }
+    let mut response = request.call().ok().filter(|it| it.status().is_success())?;
     let body = response.body_mut().with_config().limit(MOST_LISTED_BYTES).read_to_vec();
-    Ok(serde_json::from_slice(&body.map_err(|it| it.to_string())?).ok())
+    serde_json::from_slice(&body.ok()?).ok()
 }
 
 fn agent() -> Agent {
