@@ -11,6 +11,9 @@ The same now holds where a gated change takes the place of an inverse that anoth
 
 **Tried first.** Denying every inverse [had controllers set each other back for ever](inverse-counts-as-installed-at-once.md). An `unchecked` line alone left the wrong `clear`.
 
+**This fix caused a bug,** which the model tester `fixes10` found (find 2). A denial reaches only a sender that waits, so an inverse that was installed without a wait had lost its `unchecked` line.
+Now only one that is being held back for a waiter has none. The line can't wait for the confirmation, since a reported inverse gets none. So a sender that waits later gets a needless one.
+
 **Left.** The inverse of a pending change mostly brings back the state from before that was clear. But if the undo of an installed change has left it a rule, it alters the switch. To deny it would have its sender bring back a value that the switch never had.
 So it goes ahead, with an `unchecked` line if a later pending change overlaps it. To judge it would take a cut which lacks some earlier changes, and only rewinds have those. That wasn't tried. `known_issue_but_it_is_clear` is expected to fail.
 

@@ -274,14 +274,18 @@ impl InstallTable {
     /// pending change goes ahead, so what is denied and undone sets off no endless chain of undos.
     pub(super) fn set_back(&mut self, id: ChangeId, footprint: &Footprint, setback: Setback) {
         for rollback in self.deny_from(id, footprint, setback).into_iter().filter(|&it| it > id) {
+            let facts = self.get(rollback).1.facts;
+            if !facts.goes_ahead_anyway() {
+                self.deny(rollback, setback);
+                // Only a sender that waits hears of that.
+                if facts.was_held_back() {
+                    continue;
+                }
+            }
             // Without a later change, it leads to the cut of the step that has brought this about.
             let later = ChangeId::first_at(rollback.position.next())..ChangeId::MAX;
             let (footprint, change) = self.get(rollback);
-            if !change.facts.goes_ahead_anyway() {
-                self.deny(rollback, setback);
-            } else if !change.is_unchecked
-                && self.changes.last_overlapping(footprint, later).is_some()
-            {
+            if !change.is_unchecked && self.changes.last_overlapping(footprint, later).is_some() {
                 let change = self.changes.get_mut(rollback).expect("it is pending");
                 change.is_unchecked = true;
                 self.unchecked_inverses.insert(rollback.position, change.switch, change.seq);

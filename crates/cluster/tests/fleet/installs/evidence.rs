@@ -194,7 +194,9 @@ fn a_rollback_that_finishes_an_earlier_one_is_not_ended_by_time() {
 fn the_inverse_of_an_installed_change_is_not_clear_if_one_that_it_counted_on_fails() {
     let failovers = [None, Some((false, 0)), Some((false, SECOND)), Some((true, 0))];
     for case in ["fails", "installed", "alone"] {
-        for failover in failovers {
+        for (failover, waits_first) in
+            failovers.into_iter().flat_map(|it| [(it, true), (it, false)])
+        {
             let mut world = ring_world();
             let fail_over = |world: &mut World, is_after| {
                 if let Some((_, pause)) = failover.filter(|it| it.0 == is_after) {
@@ -210,6 +212,10 @@ fn the_inverse_of_an_installed_change_is_not_clear_if_one_that_it_counted_on_fai
             world.must_be_clear("s1", 1);
             world.take_back("s0", 1);
             (case != "alone").then(|| world.take_back("s2", 1));
+            if waits_first {
+                let early = world.wait("s0", 2);
+                assert!(world.still_waits(early));
+            }
             fail_over(&mut world, false);
             match case {
                 "installed" => world.confirm("s1", 1),
@@ -228,7 +234,9 @@ fn the_inverse_of_an_installed_change_is_not_clear_if_one_that_it_counted_on_fai
                 world.take_back("s2", 2);
             }
             world.must_be_clear("s0", 3);
-            assert_eq!(unchecked_lines(&mut world), []);
+            // A sender that had yet to wait might have installed it, and never have been told.
+            let named = (case == "fails" && !waits_first).then(|| ("s0".into(), Seq(2)));
+            assert_eq!(unchecked_lines(&mut world), Vec::from_iter(named));
         }
     }
 }

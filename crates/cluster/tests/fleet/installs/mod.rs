@@ -22,6 +22,8 @@ const SECOND: usize = (1_000_000 / TICK_US) as usize;
 /// What a controller does when it undoes a change.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Sender {
+    /// It is taken to say that nothing was installed.
+    OfFormat1,
     SaysNotInstalled,
     /// It then installs the inverse, if that is pending.
     SaysNothing,
@@ -58,7 +60,7 @@ impl World {
     }
 
     fn undo(&mut self, switch: &str, seq: Seq, attempt: u64) -> PendingEdit {
-        self.undo_saying(Sender::SaysNotInstalled, (switch, seq), attempt)
+        self.undo_saying(Sender::OfFormat1, (switch, seq), attempt)
     }
 
     fn undo_saying(
@@ -69,7 +71,8 @@ impl World {
     ) -> PendingEdit {
         let undo = Undo { switch: switch.into(), seq, attempt, sender: None };
         let terms = match said {
-            Sender::SaysNotInstalled => UndoTerms::not_installed(true),
+            Sender::OfFormat1 => UndoTerms::not_installed(true),
+            Sender::SaysNotInstalled => terms(true),
             Sender::SaysNothing => terms(false),
         };
         self.leader.undo_on_terms(undo, terms).unwrap()
@@ -288,7 +291,7 @@ impl Race {
                 Some(EditOutcome::Placed(at)) if at <= world.leader.committed() => {
                     self.undone += 1;
                     self.setbacks.insert(setback_by(change), Some(self.undone));
-                    if self.sender == Sender::SaysNotInstalled {
+                    if self.sender != Sender::SaysNothing {
                         return Deploy::Idle;
                     }
                     let placed = world.ledger.steps(Position(at.0 - 1)).next().unwrap().unwrap();
@@ -346,12 +349,12 @@ fn racing_controllers_that_wait_make_no_fault_whatever_becomes_of_their_installs
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(8, |it| it.parse().unwrap());
     let (mut installed, mut gated_again, mut faults_unless_waiting) = (0, 0, 0);
     for seed in 0..seeds {
-        let race = Race::run(seed, true, Sender::SaysNotInstalled);
+        let race = Race::run(seed, true, Sender::OfFormat1);
         assert_eq!(race.faults, 0, "seed {seed}");
         assert_eq!(race.recorded_tables(), race.tables, "seed {seed}");
         installed += race.installed;
         gated_again += race.gated_again;
-        faults_unless_waiting += Race::run(seed, false, Sender::SaysNotInstalled).faults;
+        faults_unless_waiting += Race::run(seed, false, Sender::OfFormat1).faults;
     }
     println!("{installed} installed, {gated_again} gated again, {faults_unless_waiting} avoided");
     // About as many are gated again as installed, since each undo can set off others.

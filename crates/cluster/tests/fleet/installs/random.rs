@@ -241,6 +241,11 @@ fn try_seed(seed: u64, is_short: bool, sender: Sender, tally: &mut Tally) {
 
 #[test]
 fn packets_go_after_each_install_as_they_did_in_the_cut_of_its_verdict() {
+    try_seeds(Sender::OfFormat1);
+}
+
+#[test]
+fn so_they_do_if_senders_say_that_nothing_was_installed() {
     try_seeds(Sender::SaysNotInstalled);
 }
 
