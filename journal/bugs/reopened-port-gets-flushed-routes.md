@@ -12,4 +12,4 @@
 
 **Cost.** Such an opening is longer, even if the shut was never installed. `undo` is exempt for that reason.
 
-**Left,** with nothing tried: the `undo` of a shut that was installed, an opening that isn't gated, flushed IPv6 addresses, and static routes on a router with a daemon, with no links, or with `ignore_routes_with_linkdown`.
+**Left,** with nothing tried: the `undo` of a shut that was installed (`known_issue_the_undo_of_an_installed_shut_brings_no_static_route_back`), an opening that isn't gated, flushed IPv6 addresses, and static routes on a router with a daemon, with no links, or with `ignore_routes_with_linkdown`.

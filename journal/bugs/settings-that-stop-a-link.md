@@ -12,4 +12,4 @@
 
 **Cost.** A needless `unknown` if that table has no route for the address.
 
-**Left,** with nothing tried: the settings that the tester saw only once, which are a `passthru` macvlan, a member's `proxy_arp`, a queue of a few bytes and a `multicast` route for a unicast address.
+**Left,** with nothing tried: the settings that the tester saw only once, which are a `passthru` macvlan, a member's `proxy_arp`, a queue of a few bytes (`known_issue_a_queue_that_is_too_short_for_any_packet_is_in_doubt`) and a `multicast` route for a unicast address.

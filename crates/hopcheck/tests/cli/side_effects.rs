@@ -123,3 +123,22 @@ fn an_out_deny_by_source_is_in_doubt_behind_source_nat() {
         assert_eq!(said.contains("would see the source"), is_in_doubt, "{said}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the loop is called safe")]
+fn known_issue_an_opening_that_is_not_gated_is_judged_with_its_far_end_up() {
+    let run = loaded(&shut_under("10.7.0.0/24")).submit(&change("r1", 1, &[set_q(true)]));
+    assert_ne!(run.json()[0]["result"], "safe", "the loop is called safe");
+}
+
+#[test]
+#[should_panic(expected = "the flushed route is back")]
+fn known_issue_the_undo_of_an_installed_shut_brings_no_static_route_back() {
+    let cluster = loaded(&import(&[(UP, "10.1.2.0/24 via 10.2.2.2 dev q"), (UP, "")]));
+    let shut = json!({"switch": "r1", "ops": [set_q(false)], "expect": [{"kind": "black_hole"}]});
+    cluster.run("submit", &["--if-safe", "-"], &shut.to_string()).exits(0);
+    cluster.run("confirm", &["r1", "1"], "").exits(0);
+    let is_undone = cluster.run("undo", &["r1", "1"], "").code == 0;
+    let has_route = cluster.run("show", &["r1"], "").exits(0).stdout.contains("10.1.2.0/24");
+    assert!(!(is_undone && has_route), "the flushed route is back");
+}
