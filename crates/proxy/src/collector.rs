@@ -39,6 +39,8 @@ struct Told {
     aft: Aft,
     /// When the first reading ended, by both of this machine's clocks.
     synced_at: Option<(Instant, i64)>,
+    /// When all that were then on their way had been read.
+    drained_at: Option<Instant>,
     /// That reading's latest timestamp.
     read_ns: i64,
     /// A notification that is older than that counts as news, if another reading confirms it.
@@ -92,6 +94,7 @@ impl Collector {
         let mut told = Told {
             aft,
             synced_at: None,
+            drained_at: None,
             read_ns: i64::MIN,
             is_afresh,
             unconfirmed: Unconfirmed::default(),
@@ -127,8 +130,12 @@ impl Collector {
                 let heard_until = Some(*alive_at.lock()).filter(|&it| {
                     is_quiet && (!told.is_behind || it > listening_since + delay / 2)
                 });
+                if heard_until.zip(told.synced_at).is_some_and(|(it, (at, _))| it > at + delay) {
+                    told.drained_at.get_or_insert_with(Instant::now);
+                }
                 self.report(&mut told).await?;
-                if told.unconfirmed.needs_reading() {
+                // The stream isn't read during a reading, so a backlog would need one for each notification.
+                if is_quiet && told.unconfirmed.needs_reading() {
                     self.read_again(&mut told).await?;
                     (read_again_at, told.is_behind) = (Instant::now(), true);
                     listening_since = read_again_at;
@@ -181,13 +188,14 @@ impl Collector {
 
     async fn report(&self, told: &mut Told) -> Result<(), Status> {
         let (record, delay) = (&self.record, self.config.gnmi_delay());
-        told.held.release(Instant::now(), delay);
+        let released_at = Instant::now();
+        told.held.release(released_at, delay);
         self.report_withheld(told).await;
         while let Some(changes) = told.next_changes()? {
             told.withheld.extend(changes.into_iter().filter(|it| !it.1.is_empty()));
             self.report_withheld(told).await;
         }
-        told.distrust_future(delay);
+        told.distrust_future(released_at, delay);
         told.has_gap |= record.needs_reading();
         if told.synced_at.is_some() && told.has_gap && told.unconfirmed.is_empty() {
             self.resync(told).await?;
@@ -261,9 +269,9 @@ impl Told {
 
     /// A leaf of the first reading may be stamped in the future, if the switch's clock has been set back
     /// since. That bears on nothing, once the notifications that were then on their way have been let go.
-    fn distrust_future(&mut self, delay: Duration) {
-        if let Some((at, now_ns)) = self.synced_at
-            && at.elapsed() > 2 * delay
+    fn distrust_future(&mut self, released_at: Instant, delay: Duration) {
+        if let Some((_, now_ns)) = self.synced_at
+            && self.drained_at.is_some_and(|it| it + delay <= released_at)
         {
             self.read_ns = self.read_ns.min(now_ns);
         }

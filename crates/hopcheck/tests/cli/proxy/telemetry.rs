@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use hopcheck_proxy::gnmi::Notification;
 use hopcheck_proxy::simulated::Switches;
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -312,6 +313,27 @@ fn a_newer_leaf_does_not_excuse_an_older_deletion_of_its_entry() {
     assert!(changes.iter().all(|it| it["resync"] == true), "it was never news: {changes:?}");
     let flags = ["--from", "tor1", "--dst", "10.1.2.9"];
     assert!(fabric.cluster.run("trace", &flags, "").exits(0).stdout.contains("spine2"));
+}
+
+/// The switch's clock is a minute fast, and its stream isn't read until the cluster has answered the resync.
+#[test]
+fn an_older_notification_is_checked_however_long_it_has_waited_to_be_read() {
+    let now = Notification::of_port("h", true);
+    let fabric = Fabric::starting_with(|tor1| {
+        tor1.publish(after(&now, 61_000, route(RACK2, 1)));
+        tor1.publish_after_reading(2, after(&now, 60_000, route(RACK2, 0)));
+    });
+    let signal = |it| ["gateway1", "gateway2"].map(|name| fabric.cluster.signal(name, it));
+    signal(Signal::SIGSTOP);
+    fabric.tor1.publish(after(&now, -60_000, now.clone()));
+    eventually("it subscribes afresh", || (fabric.tor1.readings() > 1).then_some(()));
+    // The delay itself is the fault. It is over twice `gnmi_delay_ms`.
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    signal(Signal::SIGCONT);
+    let changes = eventually("something follows the second resync", || {
+        Some(super::changes_after(&fabric.cluster, "tor1", 0)).filter(|it| it.len() > 2)
+    });
+    assert!(changes.iter().all(|it| it["resync"] == true), "it was never news: {changes:?}");
 }
 
 #[test]
