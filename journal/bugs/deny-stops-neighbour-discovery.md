@@ -11,6 +11,9 @@ A premise wouldn't do: a deny of `ff02::/16` is held by one shard, and its doubt
 
 **Test.** `a_deny_that_would_stop_neighbour_discovery_does_not_pass`, which fails on 892fd6db.
 
-**Cost.** Some denies that passed are refused, such as one of a single IPv6 host on the switch's own subnet. The importer doubts those too.
+**Cost.** Some denies that passed are refused, such as one of all that arrives by a dual-stack port.
 
-**Left.** A deny that is reported by hand, and not gated, is still taken as written.
+**Our first fix** also refused a deny of one host, or of a range of ports, as the model tester `fixes11` found. Those now pass on an edge port.
+It also had `check` look at the network from before any edit, which panicked for a new switch (`check_finds_such_a_deny…`).
+
+**Left.** A deny that is reported by hand, and not gated, is still taken as written. So is one of a gateway on an edge port that isn't declared `outside`.

@@ -11,3 +11,5 @@
 **Test.** The last two of feeds' `missing.rs`, which failed first. The fixture `with_routes` stood for a whole dump with an empty table, so it gained the `local` line that a real one has.
 
 **Cost.** Dumps that were shortened by hand can be unmodelled.
+
+**Our first fix** doubted a family in which the router has no address, and so no `local` table. That gave a false page, as the model tester `fixes11` found (`but_not_in_a_family…`).

@@ -2,7 +2,9 @@
 
 use std::net::IpAddr;
 
-use crate::{Family, Filter, Interface, Interval, Match, Network, Prefix, Role, Stage};
+use crate::{
+    Family, Filter, Interface, Interval, Match, Network, Port, Prefix, Role, Stage, SwitchId, TO,
+};
 
 const ICMPV6: u16 = 58;
 
@@ -26,7 +28,7 @@ impl Filter {
     pub(crate) fn stops_discovery<'a>(
         &self,
         all: &'a [Interface],
-        network: &Network,
+        (network, switch): (&Network, SwitchId),
     ) -> Option<&'a Interface> {
         let ports =
             || all.iter().filter(|it| matches!(it.role, Role::Port | Role::Data | Role::Outside));
@@ -39,17 +41,21 @@ impl Filter {
             (Stage::In, _) => &[true],
             (Stage::Out, _) => &[false],
         };
-        ports().filter(|_| self.is_deny_on_top()).find(|port| {
-            let zero = Interval::only(0);
-            let vrf = network.vrf_id(&port.vrf);
-            let meets = |header| {
-                self.matching.overlaps(&Match {
-                    vrf,
-                    sport: zero,
-                    dport: zero,
-                    dscp: zero,
-                    ..header
-                })
+        let Match { src, dst, sport, dport, .. } = self.matching;
+        let may_stop = self.is_deny_on_top() && [sport, dport] == [Interval::ANY_PORT; 2];
+        let is_linked = |name: &str| {
+            let mut own = network.switch(switch).ports.iter();
+            own.any(|(it, port)| *port != Port::Edge && it.split(TO).next() == Some(name))
+        };
+        ports().filter(|_| may_stop).find(|port| {
+            let (vrf, dscp) = (network.vrf_id(&port.vrf), Interval::only(0));
+            let meets = |(arrives, header): (bool, Match)| {
+                let (own, all) = if arrives { (src, header.src) } else { (dst, header.dst) };
+                let spares_some =
+                    own.zip(all).is_some_and(|(own, all)| !own.enclosing().covers(all.enclosing()));
+                // A deny of some of a port's hosts cuts off only those.
+                self.matching.overlaps(&Match { vrf, dscp, ..header })
+                    && (!spares_some || port.role == Role::Outside || is_linked(&port.name))
             };
             // With no IPv4 subnet, its IPv4 routes have IPv6 next hops.
             let is_needed =
@@ -58,7 +64,7 @@ impl Filter {
                 let sorts =
                     directions.iter().flat_map(|&arrives| [(arrives, true), (arrives, false)]);
                 sorts.map(|(arrives, is_question)| {
-                    discovery_header((it.ip, it.subnet()), arrives, is_question)
+                    (arrives, discovery_header((it.ip, it.subnet()), arrives, is_question))
                 })
             });
             let is_bound = |name: &str| {

@@ -56,7 +56,7 @@ fn a_node_that_has_just_voted_does_not_campaign() {
 
 #[test]
 fn one_disk_or_link_that_hangs_is_noticed_and_stops_nothing() {
-    let outcome = pass(Scenario::Stalls, 0..16);
+    let outcome = pass(Scenario::Stalls, 0..20);
     assert_reached(&outcome, "stalled_leaders stalled_followers full_starts dead_links");
 }
 

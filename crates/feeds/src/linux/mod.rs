@@ -57,10 +57,11 @@ pub(crate) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     if !lacks_ipv6 && dumps.used.borrow().contains("routes.txt") {
         dumps.used.borrow_mut().insert(BOTH_FAMILIES.into());
     }
-    // With `table all`, a dump has at least the `local` table.
+    // With `table all`, a dump has each address in the `local` table.
     let has_only_main = |family: &Family| {
         let mut own = device.routes.iter().filter(|it| it.dst.family() == *family);
-        own.all(|it| it.table == RoutingTable::Vrf(DEFAULT_VRF))
+        device.addresses().any(|it| Family::split(it).0 == *family)
+            && own.all(|it| it.table == RoutingTable::Vrf(DEFAULT_VRF))
     };
     let partial = Vec::from_iter(Family::ALL.into_iter().filter(has_only_main));
     doubt_routeless_vrfs(device);

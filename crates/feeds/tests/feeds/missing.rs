@@ -162,3 +162,9 @@ fn a_dump_of_the_main_table_alone_casts_doubt_on_one_that_a_rule_names() {
         ]);
     }
 }
+
+#[test]
+fn but_not_in_a_family_in_which_the_router_has_no_address() {
+    let rules = "0: from all lookup local\n9: from all lookup 7\n32766: from all lookup main";
+    assert_eq!(router("", &[("r/rules6.txt", rules)]).oracle.unmodelled_switches(), 0);
+}

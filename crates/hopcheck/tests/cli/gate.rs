@@ -363,6 +363,9 @@ fn a_deny_that_would_stop_neighbour_discovery_does_not_pass() {
         ("tor1", "up1", json!({"src": "2001:db8::/32"}), false),
         ("tor1", "h", json!({"proto": 58, "dst": "2001:db8:2::/64"}), false),
         ("tor1", "h", json!({"proto": 6}), false),
+        ("tor1", "h", json!({"dport": [0, 1023]}), false),
+        ("tor1", "h", json!({"src": "2001:db8:1::66"}), false),
+        ("tor1", "up1", json!({"src": "fe80::66"}), true),
         // It has no IPv6 to lose.
         ("tor2", "h", json!({"proto": 58}), false),
     ] {
@@ -375,6 +378,25 @@ fn a_deny_that_would_stop_neighbour_discovery_does_not_pass() {
             assert_eq!(run.stdout.contains("neighbour discovery"), stops_it, "{}", run.stdout);
         }
     }
+}
+
+#[test]
+fn check_finds_such_a_deny_on_a_switch_that_an_edit_has_added() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(
+        dir.path().join("network.json"),
+        r#"{"switches": [{"name": "a"}], "links": []}"#,
+    )
+    .unwrap();
+    std::fs::write(dir.path().join("base.jsonl"), "").unwrap();
+    let edit = json!({"edits": [{"op": "add_switch", "switch": "b", "edge_ports": ["h"]}]});
+    let own = json!([{"name": "h", "addresses": ["2001:db8::1/64"]}]);
+    let deny = json!({"op": "set_filter", "id": "f", "priority": 9, "ports": ["h"], "match": {"proto": 58}, "action": "deny"});
+    let lines = format!("{edit}\n")
+        + &change("b", 1, &[json!({"op": "set_interfaces", "interfaces": own})])
+        + &change("b", 2, &[deny]);
+    let args = ["check", "--network", "network.json", "--base", "base.jsonl", "-"];
+    assert!(Run::new(dir.path(), &args, &lines).exits(3).stdout.contains("neighbour discovery"));
 }
 
 #[test]

@@ -20,6 +20,12 @@ impl ByHand {
         Self { checker, network, imports: EarlierImports::default(), roles: PortRoles::default() }
     }
 
+    fn edit(&mut self, step: &Step) {
+        for edit in &step.edits {
+            Arc::make_mut(&mut self.network).apply(edit).expect("it was read against this network");
+        }
+    }
+
     fn learn<'a>(&mut self, ops: impl Iterator<Item = (SwitchId, &'a Op)>) {
         for (switch, op) in ops {
             self.imports.learn(switch, op);
@@ -39,11 +45,13 @@ impl Checker for ByHand {
     }
 
     fn apply(&mut self, step: &Step) {
+        self.edit(step);
         self.learn(step.ops());
         self.checker.apply(step);
     }
 
     fn judge(&mut self, step: &Step) -> Judgement {
+        self.edit(step);
         // A timed change is a switch's own report.
         let mut by_hand = step.changes.iter().filter(|it| it.time_us.is_none());
         let detail = by_hand.find_map(|it| {
