@@ -64,6 +64,11 @@ impl Budget {
         limit != 0 && self.0.used.load(Relaxed) > limit
     }
 
+    /// As far as it counts toward [`Engine::work`](crate::Engine::work).
+    pub fn used(&self) -> u64 {
+        self.0.used.load(Relaxed).min(self.0.limit.load(Relaxed)).min(u32::MAX.into())
+    }
+
     pub fn left(&self) -> u64 {
         match self.0.limit.load(Relaxed) {
             0 => u64::MAX,

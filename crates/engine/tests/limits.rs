@@ -71,6 +71,16 @@ fn a_default_route_is_judged_without_visiting_its_hosts() {
     assert!(hits.exact_classes < 10, "{hits:?}");
 }
 
+/// A rewind bounds its audits by this.
+#[test]
+fn the_work_of_an_audit_counts_though_it_walks_no_class() {
+    let mut engine = diamond(Scope::everything());
+    engine.apply(&step(LEFT, vec![default_route(ports(&["back"]))]));
+    let before = engine.work();
+    assert!(!engine.audit().faults.is_empty());
+    assert!(engine.work() > before);
+}
+
 #[test]
 fn a_parallel_port_beside_a_loop_is_judged_without_visiting_the_hosts() {
     let mut engine = diamond(Scope::everything());

@@ -65,6 +65,8 @@ fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audi
         let classes =
             areas.iter().map(|it| 1 + plane.classes_inside(it.dest).take(affordable).count());
         let share = if classes.sum::<usize>() > affordable { PARTIAL_SHARE } else { 1 };
+        // The walk's count begins afresh.
+        walker.work += plane.budget.used();
         plane
             .budget
             .renew((plane.settings.step_work.saturating_mul(WALK_ALLOWANCES) / share).max(1));
