@@ -8,6 +8,6 @@
 
 **Fix.** It counts.
 
-**Test.** `the_work_of_an_audit_counts_though_it_walks_no_class` in engine's `limits.rs`.
+**Test.** `the_work_of_an_audit_counts_though_it_walks_no_class` in engine's `limits.rs`, seen to fail. In the tester's scene all late findings now ended within 30 s, on busy cores. That is still far from their second.
 
 **Cost.** The bound is now reached, so among very many unchecked changes a root cause may be told of only one of them.

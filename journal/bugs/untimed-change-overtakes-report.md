@@ -7,7 +7,7 @@
 **Cause.** It was dated at the watermark, up to 51 ms back, so that the reports which waited for their turn needn't be late. So was an edit, an undo and an atomic step, even one with a true `time_us`.
 
 **Fix.** It is dated at the present, or just after the last report if that is ahead by no more than twice the clock error. Reports that wait, or are on their way, are then late, and a rewind puts them first.
-An atomic step whose lines all have times goes at the last of those. Gated steps keep the early date, since they aren't installed yet, and an agent's report that lost its `seq` to one would get a gap.
+An atomic step whose lines all have times goes at the last of those. Gated steps keep the early date [unless untimed ones are ahead of them](untimed-traffic-leaves-reports-unchecked.md), since they aren't installed yet, and an agent's report that lost its `seq` to one would get a gap.
 Reports that are only so late don't count as a flood, which would put rewinds off for 2 s.
 
 **Not chosen.** To wait for those reports breaks the contract. To date it only after the reports that have come leaves the same bug for those on their way.

@@ -16,6 +16,7 @@ mod cases;
 mod pace;
 mod question;
 mod recall;
+mod recent;
 mod reviewer;
 mod timeline;
 mod unchecked;
