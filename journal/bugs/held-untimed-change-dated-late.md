@@ -11,6 +11,6 @@
 **Left.** Another untimed change that passes it is such a step, and so is dated up to the longest wait ahead of the watermark. The log has no stamp for an untimed step that is late. Two ways were weighed, and neither built:
 to place the awaited report early breaks the time order of the contract, and a gap for that span would make its neighbours' verdicts `unknown`. A single report that queues behind an atomic step is dated at that step's placing.
 
-**Test.** `one_that_is_held_behind_a_report_keeps_the_date_of_its_arrival` in `fleet/untimed.rs`. The `known_issue_…` after it shows what is left.
+**Test.** `one_that_is_held_behind_a_report_keeps_the_date_of_its_arrival` in `fleet/untimed.rs`. Only the tester's script was seen to fail: 10 of 10 before, and 0 or 1 after, on busy cores. The `known_issue_…` after it shows what is left.
 
 **Cost.** Eight bytes for each held change.

@@ -10,8 +10,9 @@
 
 **Not chosen.** The gate can't wait for the agent to reach the present, and untimed reports mustn't wait for it. A gated step that is dated before an untimed one would let rewinds judge states that no cut had.
 
-**Left.** The line stays wherever that can't be shown: for other operations than routes, beside a stale switch, after a failover, and at the first gated change in a minute.
+**Left.** The line stays wherever that can't be shown: for other operations than routes, beside a stale switch, after a failover, for a report that is 100 ms late, and at the first gated change in a minute.
+On busy cores the tester's script gave 4, 3 and 1 such lines, where it had given 29.
 
-**Test.** `that_leaves_it_unchecked_only_if_another_change_then_touches_its_packets` in `fleet/pending.rs`.
+**Test.** `that_leaves_it_unchecked_only_if_another_change_then_touches_its_packets` in `fleet/pending.rs`. Only the script was seen to fail.
 
 **Cost.** For a minute after a gated change, the leader copies each step's footprint, and keeps up to 16,384.
