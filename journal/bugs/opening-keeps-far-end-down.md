@@ -15,3 +15,6 @@
 **Cost.** Both judgements run on the thread that keeps a shard's order. The opening is `unknown` if the far end has `dead` static routes, which the model lacks, or if that end is shut too and opening both would fail.
 
 **Left.** With no agent the far end stays down in the record (`known_issue_a_far_end_with_no_agent_is_recorded_as_up_after_the_opening`). Recording a change for it would take another switch's `seq`. Nothing was tried for an opening that isn't gated (`known_issue_an_opening_that_is_not_gated_is_judged_with_its_far_end_up`), or for OpenFlow, whose ports have no premise with their dumped state.
+
+**Open,** found in the fix by the model tester `fixes12`, with real packets. Only the opening itself is judged with the far end up. A later change, before that end has reported, is not, so an opening and then a route can pass and loop together. They passed before the fix too.
+No fix was tried, for lack of time. It would judge each proposal twice while some link is half open, which with no agent is for good (`known_issue_a_change_after_an_opening_is_judged_with_the_far_end_up`).

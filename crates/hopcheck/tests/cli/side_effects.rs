@@ -142,3 +142,14 @@ fn known_issue_the_undo_of_an_installed_shut_brings_no_static_route_back() {
     let has_route = cluster.run("show", &["r1"], "").exits(0).stdout.contains("10.1.2.0/24");
     assert!(!(is_undone && has_route), "the flushed route is back");
 }
+
+#[test]
+#[should_panic(expected = "both pass, and loop together")]
+fn known_issue_a_change_after_an_opening_is_judged_with_the_far_end_up() {
+    let far = "10.7.0.0/24 via 10.2.2.1 dev q linkdown";
+    let dir = import(&[("BROADCAST", "10.7.0.0/24 dev lan"), (NO_CARRIER, far)]);
+    let opening = change("r1", 1, &[set_q(true)]);
+    offline(&dir, "check", &opening).exits(0);
+    let both = opening + &change("r1", 2, &[route("10.7.0.0/24", &["p"])]);
+    assert_ne!(offline(&dir, "check", &both).code, 0, "both pass, and loop together");
+}
