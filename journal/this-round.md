@@ -6,7 +6,51 @@ The round only fixes bugs, and has four sessions. All helpers and testers are mo
 ## Session 4 of 4 (2027-01-09): the last
 
 It brought the third session's last fixes back, and set the version to 0.8.0. [The release check](release-check-0.8.0.md) has the costs.
-This section is written before the session's last fixes.
+
+| tester | build | finds | caused by this round's fixes | still open |
+|---|---|---|---|---|
+| record9 | 892fd6db | 1 | made worse | none |
+| connect9 | 892fd6db | 14 | 2 | parts of 5, 10, 13 and 14 |
+| operator9 | 892fd6db | 8 | 1 | 6 |
+| fixes10 | d10447f5 | 4 | 4 | parts of 1 and 3 |
+| fixes11 | f8f95de4 | 4 | 4 | 3 and 4 |
+| fixes12 | d8e96292 | 2 | 1 | both |
+
+None found lost data or a false `safe` of the engine. The shared scripts showed two more bugs of this round, of which [one is open](bugs/lagging-switch-raises-no-blind-spot.md). The simulation showed one older bug.
+Also mended: all of the third session's open scripts but K55's and operator6 5, and the gate's blindness to reports that wait for their turn.
+
+### What is left
+
+[The known issues](../docs/known-issues.md) list every open bug. Take these first:
+
+1. **Changes by hand whose real install does more than they say.** One tester found seven kinds in half an hour, so expect more. A change behind a pending opening can still loop, and we tried no fix.
+2. **Pages.** The judge disagrees on 10 of 2,000 plain histories, and on 44 of 2,000 beside a firewalled rack. One of those silences, firewalled seed 1910, is new and untraced.
+3. **Backlogs at full size.** A lost pod and `family` 71201 didn't end in 250 s, and nobody has profiled them. K55 stands.
+4. **"Taken for granted"** in the known issues. Those were assumptions until a second reader ruled them avoidable. We tried no fix for most.
+
+### Checks that were run
+
+- **The simulation,** on 892fd6db: 300 seeds each of `log`, `rejoining`, `histories`, `restores`, `lost-disks`, `congestion`, `stalls` and `heirs`. [One failed](bugs/damage-after-first-vote-hides-history.md), and is mended.
+- **The engine's soak,** with the stricter recheck: one round of every generator, on starved cores. It agreed on all 268,586 steps.
+- **A real 0.7.0 cluster** was upgraded to 892fd6db under load, taken back, and raised, with faults and power cuts ([operator9](finds/operator9/FINDS.md)).
+- **The independent record** held on 892fd6db, with three log nodes and five, and with power cuts ([record9](finds/record9/FINDS.md)).
+
+### Checks that are owed
+
+- No tester has tried the mends for fixes10 3 and 4, record9 1 and fixes11. The first of those withholds an `unchecked` line.
+- `elections` and `cluster` had no wide run, and no fresh reader had an hour on the engine's shortcuts.
+- The paging model's shut rule is still a copy of the product's. The promise check sends no plain undo. The last changes to the fleet's tests of installs have had no second reader.
+- **Never seen to fail:** about two dozen tests of the third session, and about ten of this one.
+- **Open bugs with no expected failure:** K14, K50, K54, K84, the needless handover, the judge's failing seeds, most of "Taken for granted", and those known only by reading.
+- `each_step_of_a_file_has_the_whole_deadline` failed again in CI on 0dd0814d, at a load of 500. It wants 2,000 steps in a row to take under 500 ms each. We left it as it is, and gave the next run a quiet machine.
+
+### Formats
+
+0.7.0 reads or passes over all of these.
+
+- **Ledger values:** a fourth field of `time.gaps.N` (e7aaf54f), a third part of `gate.install-facts.N` (b26ed324), and the premise for a port `NAME (goes down with) OTHER` (8948b3d4).
+- **New meanings in the pages' JSON:** a retirement of length 254 and a link that `shut` lists twice (c227a4df), and `is_unmodelled` on an unlisted sample (e6066d51).
+- **Sent:** `"proxy": "write"` in the `meta` of a proxy's gated writes (b26ed324).
 
 ## Session 3 of 4 (2027-01-09)
 
@@ -68,9 +112,13 @@ The nodes take 5% more CPU, verifiers 3% more memory, and log nodes 6% more. Aft
 
 ## Session 2 of 4 (2027-01-09): taken out at its end
 
-This is as it stood then. `git show 3423aee1:journal/this-round.md` has its formats and the checks that it owed.
+This is as it stood then. `git show 3423aee1:journal/this-round.md` has the checks that it owed. Its formats:
 
-**None of this session's fixes is in main.** Main has the code of 7c3bbb71, the last that passed CI. The fixes are on the branch `session-2` (3423aee1), and in main's history: `git revert 40452a04` brings them back, with their journal and the testers' scripts.
+- **Only in format 2:** `TraceOf::NthLateFinding` (c68c1119), refusals by switch and `seq` (e8387fce), `Request::UndoOnTerms` and `InstallStage::Withheld` (d4e36acd), and alerts' label `cluster` (fa37568f).
+- **Ledger values:** trailing fields of `time.gaps.N` (a507d84d), a debt with `seq` 0 (983e5299), `gate.overtaken`, `gate.retracted.*` and trailing parts of the installs' pages (d4e36acd), and the premise for a port `NAME (flush)` (48b0e821).
+- **JSON:** new fields of the pages, sweeps and outbox (52c68d42, c3dc183c, fa37568f), and the proxy's `SWITCH.pipeline` (0b5ef33d, ceff7370).
+
+**None of this session's fixes was in main.** Main had the code of 7c3bbb71, the last that passed CI. The fixes are on the branch `session-2` (3423aee1), and in main's history: `git revert 40452a04` brings them back, with their journal and the testers' scripts.
 
 They cover most of the pages, alerts after restores, sources' dating, Linux's hidden routes, installs, gaps, the console, three stalls and the spread of panics. Their authors closed 95 of the 97 open scripts. Nobody reran them all on the merged build.
 
