@@ -4,7 +4,7 @@
 
 **How it shows.** An outage is partly mended and then ends, while the Alertmanager is out of reach. A backup of that time is restored with all disks lost. The mended rack stays critical until it is waived.
 
-**Cause.** [Our fix for a silence](backups-unsent-end-resolves-lost-alert.md) takes a listed alert for another outage if its destinations differ. This Alertmanager had only missed the last update.
+**Cause.** [Our fix for a silence](backups-unsent-end-resolved-a-newer-alert.md) takes a listed alert for another outage if its destinations differ. This Alertmanager had only missed the last update.
 
 **What we tried.** Nothing: it came 30 minutes before the freeze. We kept that fix, since a lost rack that is silent for good is worse. The tester suggests letting `opened` decide alone where it names a step.
 
