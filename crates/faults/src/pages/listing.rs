@@ -207,7 +207,7 @@ impl Pages {
             ..it
         }));
         let mended = mended.into_iter().filter(|it| it.awaited.is_empty());
-        self.samples.extend(mended.map(Sample::set_aside));
+        self.samples.extend(mended.map(|it| it.set_aside(earlier)));
     }
 
     /// `gone` are the outages and samples that it has ended.

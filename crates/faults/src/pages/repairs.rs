@@ -13,16 +13,34 @@ use super::outage::Outage;
 use super::sample::Sample;
 use super::{Asked, Pages, touched_by};
 use crate::register::id_of;
+use crate::replay::lives;
 use crate::sweep::{intersection, union};
 
 /// A sweep replays so many samples without the changes near them. The others wait for the next.
 const MOST_REPLAYS: usize = 16;
 
 impl Sample {
-    /// One that a sweep has listed is known to count.
-    pub(super) fn set_aside(self) -> Self {
+    /// One that a sweep has listed is known to count as far as `swept`.
+    pub(super) fn set_aside(self, swept: Position) -> Self {
         let has_stood = self.has_stood || self.is_listed;
-        Self { is_listed: false, has_stood, is_unmodelled: true, ..self }
+        let seen = if self.is_listed { self.seen.max(swept) } else { self.seen };
+        Self { is_listed: false, has_stood, seen, is_unmodelled: true, ..self }
+    }
+
+    /// Whether it had ended, and what the repairs mend is a later finding that may have been expected.
+    fn gave_way_to_a_meant_one(
+        &self,
+        repairs: &BTreeSet<Position>,
+        ledger: &Ledger,
+    ) -> Result<bool, Error> {
+        for repair in repairs.iter().rev().take(MOST_REPLAYS) {
+            let (probes, before) = ([(self.seen, &self.probe)], Position(repair.0 - 1));
+            if let Some(life) = lives(ledger, &probes, before, &|| false)?.pop().flatten() {
+                let is_later = life.began.is_some_and(|it| it.position > self.opened.position);
+                return Ok(is_later && life.may_be_meant);
+            }
+        }
+        Ok(false)
     }
 
     pub(super) fn is_aside(&self) -> bool {
@@ -77,6 +95,9 @@ impl Pages {
         asked: &Asked,
         (ledger, network): (&Ledger, &Network),
     ) -> Result<(), Error> {
+        if sample.gave_way_to_a_meant_one(repairs, ledger)? {
+            return Ok(());
+        }
         let mut firing = vec![Sample { is_unmodelled: false, ..sample.clone() }];
         if let Some(first) = repairs.first().filter(|_| !sample.has_stood) {
             let before = (Position(first.0 - 1), asked.now_ms);

@@ -305,7 +305,9 @@ impl Pages {
         let (mut standing, others) =
             self.examine_at(ledger, samples, (now, now_ms), false, is_late)?;
         if !self.is_installed_through(logged) {
-            standing.extend(mended.into_iter().chain(others).map(Sample::set_aside));
+            standing.extend(
+                mended.into_iter().chain(others).map(|it| it.set_aside(self.debts.swept())),
+            );
         }
         Ok(standing)
     }

@@ -33,13 +33,22 @@ impl Retirement {
         Self { switch, length: u8::MAX - 1 }
     }
 
+    /// A pause that nobody expected, so it becomes a fence when its claim ends.
+    fn diversion(switch: Name) -> Self {
+        Self { switch, length: u8::MAX - 2 }
+    }
+
+    fn is_a_pause(&self) -> bool {
+        self.length == u8::MAX - 1
+    }
+
     fn is_a_fence(&self) -> bool {
         self.length == u8::MAX
     }
 
-    /// It is a fence or a pause.
+    /// It is a fence, a pause or a diversion.
     pub(super) fn is_a_hold(&self) -> bool {
-        self.length >= u8::MAX - 1
+        self.length >= u8::MAX - 2
     }
 }
 
@@ -78,7 +87,7 @@ impl Account {
     pub(super) fn pause(&mut self, occasion: &Occasion, expected: &Scope) {
         for (&switch, closed) in &occasion.said.paused {
             self.hold(
-                occasion.network.switch_name(switch),
+                Retirement::pause(occasion.network.switch_name(switch).clone()),
                 &intersection(closed, expected),
                 &occasion.moment,
             );
@@ -95,15 +104,16 @@ impl Account {
     ) {
         let (since, diverted) = (Arc::new(since), intersection(&claims.diverted, &claims.fragile));
         for (&switch, claimed) in &claims.by_switch {
-            self.hold(network.switch_name(switch), &intersection(claimed, &diverted), &since);
+            let hold = Retirement::diversion(network.switch_name(switch).clone());
+            self.hold(hold, &intersection(claimed, &diverted), &since);
         }
     }
 
-    fn hold(&mut self, switch: &Name, scope: &Scope, since: &Arc<Moment>) {
+    fn hold(&mut self, hold: Retirement, scope: &Scope, since: &Arc<Moment>) {
         let debts = self.debts.entry(WHOLE).or_default();
         for (vrf, dst) in scope.ranges().iter().copied().flat_map(prefixes) {
-            let mut debt = Debt::new(since.clone(), Some(switch.clone()), Names::only(dst));
-            debt.retired_by.push(Retirement::pause(switch.clone()));
+            let mut debt = Debt::new(since.clone(), Some(hold.switch.clone()), Names::only(dst));
+            debt.retired_by.push(hold.clone());
             let range = KeyRange::of(vrf, dst);
             let known = debts.within(range).map(|it| it.0).collect();
             outside(range, &known).into_iter().for_each(|it| debts.insert(it, debt.clone()));
@@ -160,6 +170,7 @@ impl Account {
     }
 
     /// The step that ends the claim is to blame, and may give it up as it could have with no deny.
+    /// A pause goes on, since that loss was expected.
     pub(super) fn lose_behind_a_fence(
         &mut self,
         occasion: &Occasion,
@@ -170,10 +181,11 @@ impl Account {
         let switch = occasion.network.switch_name(moved.switch);
         let own = debts.within(moved.range);
         let own = own.filter(|(_, it)| it.is_held() && it.switch.as_ref() == Some(switch));
-        for range in Vec::from_iter(own.map(|it| it.0)) {
+        for (range, held) in Vec::from_iter(own.map(|(range, debt)| (range, debt.clone()))) {
             debts.remove(range);
             if let Some((debt, lost)) = occasion.debt_of(&RouteMove { range, ..*moved }, expected) {
-                let debt = debt.behind_a_fence();
+                let is_paused = held.retired_by.iter().any(Retirement::is_a_pause);
+                let debt = if is_paused { held } else { debt.behind_a_fence() };
                 lost.ranges().iter().for_each(|&it| debts.insert(it, debt.clone()));
             }
         }

@@ -276,6 +276,40 @@ fn or_during_an_expected_shut_once_that_is_over() {
     }
 }
 
+fn uplinks(up: bool) -> Vec<Value> {
+    [port("up1", up), port("up2", up)].concat()
+}
+
+fn drain(play: &mut Play) {
+    play.mean("leaf1", uplinks(false), expect(Kind::BlackHole, AGGREGATE));
+    withdraw_elsewhere(play);
+    assert!(play.change("leaf1", [unroute(RACKS[0])]).is_safe());
+}
+
+#[test]
+fn but_not_before_that_even_if_its_own_route_goes_too() {
+    firewalled().play(|play| {
+        drain(play);
+        play.assert_silent();
+        play.scene.leader.fail_over();
+        play.change("leaf1", [via(RACKS[0], &["h1"])]);
+        play.assert_silent();
+        play.change("leaf1", uplinks(true));
+        play.assert_pages(RACKS[0]);
+        play.mend();
+    });
+}
+
+#[test]
+#[should_panic(expected = "10.1.1.0/24: {}")]
+fn known_issue_it_pages_after_the_shut_if_its_own_route_is_not_back_either() {
+    firewalled().play(|play| {
+        drain(play);
+        play.change("leaf1", uplinks(true));
+        play.assert_pages(RACKS[0]);
+    });
+}
+
 #[test]
 fn unless_it_was_retired_meanwhile_or_never_worked() {
     let unreached = filter("new", json!({"dst": "10.1.9.0/24"}), "deny".into());

@@ -192,3 +192,31 @@ fn an_outage_pages_although_its_repair_was_gated_before_it_came_of_age() {
         }
     }
 }
+
+#[test]
+fn a_mended_mistake_does_not_page_for_the_pending_repair_of_an_expected_loss() {
+    for (switch, port) in [("spine1", "t2"), ("tor2", "h")] {
+        for (is_meant, has_another) in [(false, false), (true, false), (false, true), (true, true)]
+        {
+            let mut scene = Scene::new(Default::default());
+            assert_eq!(scene.settle(), 0);
+            let loss = vec![route(HOSTS[0], "discard".into())];
+            scene.world.submit(switch, loss.clone());
+            scene.round();
+            if has_another {
+                scene.lead("tor1", HOSTS[0], &["up1"]);
+                scene.await_install(HOSTS[0]);
+            }
+            scene.lead(switch, HOSTS[0], &[port]);
+            let expected = is_meant.then(|| expect(Kind::BlackHole, HOSTS[0]));
+            scene.world.submit_with(switch, loss, expected);
+            scene.lead(switch, HOSTS[0], &[port]);
+            scene.await_install(HOSTS[0]);
+            assert_eq!(scene.leader.paged.len(), 0);
+            let is_paging = scene.pages_after_some_rounds() > 0;
+            assert_eq!(is_paging, !is_meant, "{switch} {has_another}");
+            scene.leader.uninstalled.changes.clear();
+            assert_eq!(scene.settle(), 0);
+        }
+    }
+}
