@@ -13,7 +13,7 @@ It brought the third session's last fixes back, and set the version to 0.8.0. [T
 | connect9 | 892fd6db | 14 | 2 | parts of 5, 10, 13 and 14 |
 | operator9 | 892fd6db | 8 | 1 | 6 |
 | fixes10 | d10447f5 | 4 | 4 | parts of 1 and 3 |
-| fixes11 | f8f95de4 | 4 | 4 | 3 and 4 |
+| fixes11 | f8f95de4 | 4 | 4 | 3, whose fix we undid |
 | fixes12 | d8e96292 | 2 | 1 | both |
 
 None found lost data or a false `safe` of the engine. The shared scripts showed two more bugs of this round, of which [one is open](bugs/lagging-switch-raises-no-blind-spot.md). The simulation showed one older bug.
