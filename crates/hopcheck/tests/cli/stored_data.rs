@@ -121,6 +121,19 @@ fn leave_work_unfinished(cluster: &Cluster) {
     cluster.run("submit", &["--if-safe", "-"], &change("gated", 1, &[group])).exits(0);
 }
 
+/// After a restore it waits for its switches. They are left blind, and the alert goes on.
+fn let_the_outage_page(cluster: &Cluster) {
+    let switches = ["tor1", "tor2", "spine1", "spine2"];
+    for switch in switches {
+        cluster.run("switch vouch", &["--for=1h", "--reason=a test", switch], "").exits(0);
+    }
+    Pager::of(cluster, "0s").until("firing", "10.1.7.0/24");
+    cluster.run("alerts", &["--webhook", DEAD_WEBHOOK, "--after", "0s"], "").exits(0);
+    for switch in switches {
+        cluster.run("switch unvouch", &[switch], "").exits(0);
+    }
+}
+
 fn unfinished(cluster: &Cluster) -> Value {
     let status = cluster.status();
     let spot = status["blind_spots"].as_array().unwrap().iter().find(|it| it["switch"] == "gapped");
@@ -306,6 +319,7 @@ fn write_archive() {
     ];
     cluster.submit(&change("tor1", 2, &declared)).exits(0);
     cluster.submit(&change("tor1", 3, &[route("10.1.7.0/24", &[])])).exits(1);
+    let_the_outage_page(&cluster);
     let now_us = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
     let timed = json!({"switch": "tor2", "seq": 152, "time_us": now_us, "ops": []});
     cluster.submit(&timed.to_string()).exits(0);
