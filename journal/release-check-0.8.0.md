@@ -1,7 +1,8 @@
 # Checking 0.8.0
 
-A model helper measured and checked, in the round's last session. "0.7.0" is 62fe8025. 892fd6db has the first three sessions' fixes.
-Timed runs had an otherwise idle 32-core virtual machine, a fresh one for each table. All used `--recheck 0`, so answers were held against their labels only. Every run is listed.
+A model helper measured and checked, in the round's last session. "0.7.0" is 62fe8025. 892fd6db has the first three sessions' fixes, and 0dd0814d most of the fourth's.
+**Later fixes weren't timed,** among them two in the reviewer (9c2440e1 and 4f3f003a) that bear on the overdue findings and `unchecked` lines below.
+Timed runs had an otherwise idle 32-core virtual machine, a fresh one for each batch. All used `--recheck 0`, so answers were held against their labels only. Every run is listed.
 
 ## Does every change get its answer?
 
@@ -22,7 +23,30 @@ On 0.7.0 the draw had 13,012 verdicts after 8 s, and here 16,516 after 250 s. At
 
 ## What the round cost
 
-Full-size `bench larkspur --patience-s 20`, old and new in turn. Waits are in ms. No answer was wrong, missing or `too_complex`, and there was no phantom or miss.
+Full-size `bench larkspur`, old and new in turn, with 15 or 20 s of patience. Waits are in ms. No answer was wrong, missing or `too_complex`, and there was no phantom or miss.
+The plain wave takes about 6% more CPU, and verifiers 2 to 3% more memory. Late findings are overdue more often, and by more.
+
+| | 0.7.0 | 0dd0814d |
+|---|---|---|
+| **`--seconds 30 --seed 5101`:** p99 | 8.4, 8.0, 7.7 | 8.2, 9.6, 8.6 |
+| p50 | 2.9, 3.1, 2.9 | 3.0, 3.3, 3.2 |
+| The worst second's p99 | 12.3, 10.8, 10.3 | 12.1, 13.6, 13.2 |
+| The longest wait | 96, 86, 87 | 89, 75, 74 |
+| Cores | 7.9, 8.2, 7.9 | 8.1, 8.7, 8.6 |
+| MiB of all verifiers | 5,846, 5,910, 5,868 | 6,012, 6,033, 6,015 |
+| MiB of all log nodes | 2,117, 2,238, 2,110 | 2,150, 2,208, 2,220 |
+| The load, in seconds | 23, 21, 22 | 19, 21, 22 |
+| **`--kill leader --seconds 9`, seeds 81061 to 81063:** the longest wait | 206, 196, 204 | 217, 202, 226 |
+| p99 | 106, 95, 106 | 121, 101, 116 |
+| **`--if-safe --seconds 8`, seeds 81021 to 81023:** p99 | 40, 51, 151 | 26, 65, 121 |
+| p50 | 6.7, 6.2, 6.2 | 6.6, 6.7, 7.7 |
+| **`--timed --seconds 15`, seeds 81031 to 81033:** p99 | 63.9, 60.4, 62.8 | 62.7, 61.8, 63.1 |
+| `unknown` (`stale`) | 7, 2, 24 | the same |
+| Faults answered `unsafe` | 453 of 456, 452 of 454, 431 of 438 | the same |
+| Overdue late findings | 0, 0, 1 (by 71 ms) | 0, 2 (by 6.2 and 7.1 s), 1 (by 288 ms) |
+| MiB of all verifiers | 6,762, 6,689, 6,743 | 6,919, 6,792, 6,895 |
+
+The stall that earlier sessions saw in the third plain run didn't show. Longer gated and timed waves ran earlier:
 
 | | 0.7.0 | 892fd6db |
 |---|---|---|
@@ -41,7 +65,7 @@ Full-size `bench larkspur --patience-s 20`, old and new in turn. Waits are in ms
 | MiB of all verifiers | 7,559, 7,631, 7,549 | 7,882, 7,770, 7,918 |
 | MiB of all log nodes | 2,166, 2,274, 2,229 | 2,289, 2,312, 2,147 |
 
-Of 892fd6db's overdue findings, one came 10.9 s late. The host was busier in that run. Neither that nor the `unchecked` lines were traced.
+Of 892fd6db's overdue findings, one came 10.9 s late. The host was busier in that run.
 
 ## Memory under churn
 
@@ -91,8 +115,17 @@ On a1f95e78:
 - **Rust:** `cargo install --locked --git file://…`, and `cargo install --path` of what `cargo package --workspace` made, with its sibling packages patched in. Both ran the README's `check`.
 - Those two were built with `opt-level=0`, to spare the machine. **Such a build's verifiers overflow a 2 MiB stack as they start.** With `RUST_MIN_STACK` raised, both ran the demo, and caught all 12 faults. The repository's own profiles all optimise.
 
+On 858ad6ef, a release build by `cargo install --locked --git file://…` ran the demo with no such setting, and caught all 12 with no false alarm.
+
+## Stored data
+
+`tests/stored/0.8.0.tar.gz` was written by a release build of 0dd0814d, in cluster format 2. Its folders open and its backup restores whole, also with the clock 40 days ahead.
+
+The first archive that we wrote failed the test of folders, which expects a page. Its outage comes after a restore, and now [waits for its switches](../docs/faults.md#after-a-restore).
+So the writer vouches for them until it has paged, and the tests are unchanged. **While that page waited, `faults` said `alert: firing`** (503f1195).
+
 ## Not run
 
 - A leader killed in a timed or gated wave, other failures, storms, the highest rate, other networks and the other incidents. The manual has those from 0.7.0.
 - `pod` and the draw with more patience, and any of the five cases on the last commit.
-- The scripts' controls, and a verdict decided again from scratch at full size.
+- The shared scripts on any commit after 892fd6db. Their controls, and a verdict decided again from scratch at full size.
