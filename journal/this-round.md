@@ -12,9 +12,10 @@ It brought the third session's last fixes back, and set the version to 0.8.0. [T
 | record9 | 892fd6db | 1 | made worse | none |
 | connect9 | 892fd6db | 14 | 2 | parts of 5, 10, 13 and 14 |
 | operator9 | 892fd6db | 8 | 1 | 6 |
-| fixes10 | d10447f5 | 4 | 4 | parts of 1 and 3 |
+| fixes10 | d10447f5 | 4 | 4 | part of 1, and 3, whose fix we undid |
 | fixes11 | f8f95de4 | 4 | 4 | 3, whose fix we undid |
 | fixes12 | d8e96292 | 2 | 1 | both |
+| record13 | c327f1b1 | 1 | 1 | none, since we undid that fix |
 
 None found lost data or a false `safe` of the engine. The shared scripts showed two more bugs of this round, of which [one is open](bugs/lagging-switch-raises-no-blind-spot.md). The simulation showed one older bug.
 Also mended: all of the third session's open scripts but K55's and operator6 5, and the gate's blindness to reports that wait for their turn.
@@ -37,7 +38,7 @@ Also mended: all of the third session's open scripts but K55's and operator6 5, 
 
 ### Checks that are owed
 
-- No tester has tried the mends for fixes10 3 and 4, record9 1 and fixes11. The first of those withholds an `unchecked` line.
+- No tester has read the mends for fixes10 4, record9 1 and fixes11.
 - `elections` and `cluster` had no wide run, and no fresh reader had an hour on the engine's shortcuts.
 - The paging model's shut rule is still a copy of the product's. The promise check sends no plain undo. The last changes to the fleet's tests of installs have had no second reader.
 - **Never seen to fail:** about two dozen tests of the third session, and about ten of this one.

@@ -384,36 +384,6 @@ fn a_gated_change_does_not_push_back_the_date_of_a_report_that_is_held_up() {
     assert_eq!(stamps.find(|it| it.is_timed()).unwrap().at_us, time_us);
 }
 
-/// Untimed reports do push it back, since no step is dated before those.
-#[test]
-fn that_leaves_it_unchecked_only_if_another_change_then_touches_its_packets() {
-    for (dst, is_stale, count) in [("10.0.7.7", false, 0), (A, false, 1), ("10.0.7.7", true, 1)] {
-        let mut lab = Lab::new();
-        assert!(lab.gates("s1", &out_of("10.0.8.3", "host")));
-        lab.confirm(2);
-        lab.ticks(SECOND);
-        let time_us = lab.world.leader.now_us();
-        (lab.stalled_at_us, lab.lag_us) = (Some(time_us - 1), u64::from(is_stale) * time_us / 2);
-        lab.world.submit(lab.world.change("s2", r#""seq": 1,"#, &[&out_of(dst, "host")]));
-        lab.ticks(1);
-        let gated = lab.world.gate("s1", "", &[&out_of(B, "host")]);
-        while lab.world.leader.seq_at(SwitchId(1), lab.world.leader.last_placed()) < Seq(3) {
-            lab.ticks(1);
-        }
-        let report = lab.world.change("s1", r#""seq": 4,"#, &[&out_of(A, "host")]);
-        lab.world.submit(Change { time_us: Some(time_us as i64), ..report });
-        (lab.stalled_at_us, lab.s2_says.last_seq) = (None, Seq(1));
-        lab.confirm(4);
-        assert!(lab.passes(gated));
-        lab.ticks(SECOND);
-        let stamp = lab.world.ledger.steps(Position(1)).last().unwrap().unwrap().stamp.unwrap();
-        assert!(stamp.is_timed() && stamp.at_us >= time_us + TICK_US, "{stamp:?}");
-        let notices = lab.world.ledger.notices(Position(1), 0, 9).unwrap().into_iter();
-        let told = notices.filter(|it| it.notice.switch == "s1" && it.notice.unchecked);
-        assert_eq!(told.count(), count, "{dst}, {is_stale}");
-    }
-}
-
 #[test]
 fn a_report_that_was_installed_before_a_change_in_its_cut_is_unchecked() {
     for (dst, is_installed, is_unchecked) in [(A, false, true), (A, true, false), (B, false, false)]

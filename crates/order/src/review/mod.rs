@@ -16,7 +16,6 @@ mod cases;
 mod pace;
 mod question;
 mod recall;
-mod recent;
 mod reviewer;
 mod timeline;
 mod unchecked;

@@ -8,9 +8,8 @@ use hopcheck_model::Position;
 use super::Reviewer;
 use crate::Sequencer;
 use crate::review::alarms::topic;
-use crate::review::cases::{Cases, Content, Draft, Redated, Unaudited};
+use crate::review::cases::{Cases, Content, Draft, Unaudited};
 use crate::review::{Found, Task, unchecked_lines};
-use crate::settings::look_back_us;
 
 const RETRY_EVERY_US: u64 = 500_000;
 
@@ -38,13 +37,10 @@ impl Reviewer {
     /// A resync in their place needs no audit, since its verdict is about all that they have left.
     pub(super) fn give_up_redated<T>(&mut self, sequencer: &Sequencer<T>, unruled: Position) {
         let (mut steps, mut resyncs) = (Vec::new(), Vec::new());
-        while let Some(&it) = self.cases.redated.front().filter(|it| it.position < unruled) {
-            let has_gap = it.by_us.is_none_or(|it| it > 2 * self.settings.near_us())
-                && sequencer.has_gap_until(it.switch, it.at_us);
-            let hides = if has_gap { self.may_hide(it, sequencer) } else { Some(false) };
-            let Some(hides) = hides else { break };
-            self.cases.redated.pop_front();
-            if hides {
+        while let Some(it) = self.cases.redated.pop_front_if(|it| it.position < unruled) {
+            if it.by_us.is_none_or(|it| it > 2 * self.settings.near_us())
+                && sequencer.has_gap_until(it.switch, it.at_us)
+            {
                 if it.by_us.is_some() { &mut steps } else { &mut resyncs }.push(it.position);
             }
         }
@@ -56,22 +52,6 @@ impl Reviewer {
         if let Some(&first) = steps.first() {
             self.give_up(&steps, first, sequencer);
         }
-    }
-
-    /// Whether the gap before it may hide a fault. `None` while reports of that time are waited for.
-    fn may_hide<T>(&self, redated: Redated, sequencer: &Sequencer<T>) -> Option<bool> {
-        let Redated { position, at_us, by_us, .. } = redated;
-        let (around_us, longest_us) =
-            (look_back_us(self.settings.near_us()), 2 * self.settings.patience_us());
-        let Some(by_us) = by_us.filter(|&it| it <= longest_us) else { return Some(true) };
-        let until_us = at_us + around_us;
-        let is_alone =
-            || self.recent.is_alone(position, at_us.saturating_sub(by_us + around_us)..=until_us);
-        if sequencer.unseen_at(until_us, Sequencer::seen_until_us).is_empty() {
-            return Some(!is_alone());
-        }
-        let waited_us = sequencer.present_us().abs_diff(until_us);
-        (waited_us > longest_us).then_some(true)
     }
 
     pub(super) fn audit<T>(&mut self, step: Position, origin: Position, sequencer: &Sequencer<T>) {
