@@ -15,7 +15,7 @@ It brought the third session's last fixes back, and set the version to 0.8.0. [T
 | fixes10 | d10447f5 | 4 | 4 | part of 1, and 3, whose fix we undid |
 | fixes11 | f8f95de4 | 4 | 4 | 3, whose fix we undid |
 | fixes12 | d8e96292 | 2 | 1 | both |
-| record13 | c327f1b1 | 1 | 1 | none, since we undid that fix |
+| record13 | c327f1b1 | 2 | 1, whose fix we undid | 2 |
 
 None found lost data or a false `safe` of the engine. The shared scripts showed two more bugs of this round, of which [one is open](bugs/lagging-switch-raises-no-blind-spot.md). The simulation showed one older bug.
 Also mended: all of the third session's open scripts but K55's and operator6 5, and the gate's blindness to reports that wait for their turn.
@@ -35,6 +35,9 @@ Also mended: all of the third session's open scripts but K55's and operator6 5, 
 - **The engine's soak,** with the stricter recheck: one round of every generator, on starved cores. It agreed on all 268,586 steps.
 - **A real 0.7.0 cluster** was upgraded to 892fd6db under load, taken back, and raised, with faults and power cuts ([operator9](finds/operator9/FINDS.md)).
 - **The independent record** held on 892fd6db, with three log nodes and five, and with power cuts ([record9](finds/record9/FINDS.md)).
+- **It was repeated on c327f1b1,** which differs from the last commit by one fix that we took out ([record13](finds/record13/FINDS.md)). Nothing was lost, and the upgrade and the power soak passed.
+  But 2 of its 20 runs failed, and weren't rerun. In one, a keyed retry from before the retained history had no `recorded`. We chose that, and the changelog has it, but promise G4 doesn't allow it.
+  In the other, the checker's one look at `status` fell inside a shard's split, and found a replica missing.
 
 ### Checks that are owed
 
