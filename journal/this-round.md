@@ -38,6 +38,9 @@ Also mended: all of the third session's open scripts but K55's and operator6 5, 
 - **It was repeated on c327f1b1,** which differs from the last commit by one fix that we took out ([record13](finds/record13/FINDS.md)). Nothing was lost, and the upgrade and the power soak passed.
   But 2 of its 20 runs failed, and weren't rerun. In one, a keyed retry from before the retained history had no `recorded`. We chose that, and the changelog has it, but promise G4 doesn't allow it.
   In the other, the checker's one look at `status` fell inside a shard's split, and found a replica missing.
+- **Seed 60207 still fails.** It ran once, on c327f1b1 and four cores. No answer was wrong, and no change was left waiting. But an audit still waited long after the last fault, which breaks `OnlyTime`. We didn't trace it.
+- **The shared scripts,** once more on c327f1b1, seven at a time: 424 of 439 passed. Of the 15 others, 13 are as in [the release check](release-check-0.8.0.md#the-shared-scripts).
+  The storm took a verifier to 1,026 MiB, and `withdrawn-full-table-stalls` missed its 15 s. Both have passed alone on earlier builds, and weren't rerun.
 
 ### Checks that are owed
 
