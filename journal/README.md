@@ -107,4 +107,4 @@ These decide nothing.
 - Reviews, all by models: [design-review](design-review.md), [changed-tests](changed-tests.md), [known-rows](known-rows.md), [promises-settled](promises-settled.md).
 - Damaged files: [damage](damage.md).
 - Races in the process tests: [flaky-tests](flaky-tests.md).
-- Rounds of work: [last-round](last-round.md), [round-of-0.7.0](round-of-0.7.0.md), [this-round](this-round.md).
+- Rounds of work: [last-round](last-round.md), [round-of-0.7.0](round-of-0.7.0.md), [round-of-0.8.0](round-of-0.8.0.md), [this-round](this-round.md).

@@ -16,10 +16,10 @@ pub struct Format(pub u32);
 
 impl Format {
     /// The oldest that this build can send and store. It opens the folders of any earlier release.
-    pub const OLDEST: Self = Self(1);
+    pub const OLDEST: Self = Self(3);
     /// The first that 0.7.0 doesn't know.
     pub const SECOND: Self = Self(2);
-    pub const NEWEST: Self = Self(2);
+    pub const NEWEST: Self = Self(3);
 }
 
 impl fmt::Display for Format {
