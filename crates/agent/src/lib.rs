@@ -193,6 +193,7 @@ async fn report(
     comparisons.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mark = |reporter: &Reporter, SentThrough { time_us, seq }| Mark {
         installed: Some(reporter.installed()),
+        installed_us: Some(reporter.installed_us()),
         is_quiet: reporter.is_quiet(),
         is_measured: true,
         ..Mark::new(settings.switch.clone(), time_us, seq)
@@ -302,6 +303,7 @@ async fn report(
                 let now_us = clock.time_us(std::time::Instant::now());
                 if std::mem::replace(&mut lineage, of_log) != lineage {
                     reporter.handle_new_log();
+                    installer = None;
                 }
                 reporter.handle_read(last_seq, &changes, is_whole, now_us);
                 reporter.handle_pending(&awaited, &rollbacks, now_us);
@@ -318,9 +320,9 @@ async fn report(
             session.send(id, Json(&network, change).to_string().into());
         }
         for seq in reporter.poll_confirmations() {
-            drop(
-                installer.get_or_insert_with(|| client.installer()).confirm(&settings.switch, seq),
-            );
+            // In a restored log, the `seq` may be another change's.
+            let new = || client.installer_for(lineage.parse().ok());
+            drop(installer.get_or_insert_with(new).confirm(&settings.switch, seq));
         }
         if let Some(id) = reporter.poll_lookup() {
             let (received, answer) = (session.sync(), client.changes(&settings.switch, None));

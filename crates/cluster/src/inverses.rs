@@ -15,19 +15,19 @@ pub fn next_inverse(
 ) -> Result<Result<(Change, u64), String>, Error> {
     let (head, seqs) = ledger.head_and_cut();
     let network = &head.setup.ok_or(Error::NoNetwork)?.network;
-    let mut inverse = inverse(ledger, (switch, seq), head.position)?;
+    let mut inverse = inverse(ledger, (switch, seq), head.position)?.map(|it| it.0);
     inverse.iter_mut().for_each(|it| it.is_whole = is_whole);
     let change = inverse.map(|it| inverse_change(it, seqs[switch.index()].next(), network));
     Ok(change.ok_or_else(|| not_recorded(network.switch_name(switch), seq)))
 }
 
-/// As of the position `through`. `None` if the change wasn't recorded by then, or isn't retained.
+/// As of the position `through`, with the change itself. `None` if the change wasn't recorded by then, or isn't retained.
 /// Nor is there one if a rule might go back to the value of an undone change that isn't retained.
 pub fn inverse(
     ledger: &Ledger,
     (switch, seq): (SwitchId, Seq),
     through: Position,
-) -> Result<Option<Inverse>, Error> {
+) -> Result<Option<(Inverse, Change)>, Error> {
     let Some((position, own, before)) = find(ledger, (switch, seq), through)? else {
         return Ok(None);
     };
@@ -50,7 +50,7 @@ pub fn inverse(
                     return Ok(None);
                 }
             }
-            return Ok(Some(inverse));
+            return Ok(Some((inverse, own)));
         };
         inverse.start_at(first.seq, &before);
         unread = position..=read_from;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use hopcheck_messages::Attempt;
 use hopcheck_model::{
-    Inventory, Inverse, Network, Position, Seq, ShelfKey, Step, SwitchId, UnknownPorts, Verdict,
+    Change, Inventory, Inverse, Network, Position, Seq, ShelfKey, Step, SwitchId, UnknownPorts, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -65,8 +65,8 @@ pub enum LookedUp {
     },
     Shelved(Vec<Option<Bytes>>),
     Installs(Box<InstallTable>),
-    /// `None` if the change isn't recorded, or is no longer retained.
-    Inverse(EditId, Option<Inverse>),
+    /// With the change itself. `None` if that isn't recorded, or is no longer retained.
+    Inverse(EditId, Option<(Inverse, Change)>),
 }
 
 /// A change of a switch has altered something that an earlier one wrote.

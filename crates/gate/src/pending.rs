@@ -55,7 +55,6 @@ pub struct Pending {
 /// A switch that has had an agent.
 #[derive(Default)]
 struct Router {
-    agent: Agent,
     /// The highest `seq` after which the agent has promised to send one report alone.
     quiet_at: Option<Seq>,
     /// The highest `seq` that may be one of its reports.
@@ -68,16 +67,6 @@ struct Router {
     keys: HashMap<Key, Seq>,
     last_gated: Seq,
     last_gated_us: u64,
-}
-
-/// What this leader has heard from the agent that made the latest claim.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Agent {
-    #[default]
-    Unheard,
-    /// It is of release 0.6.0 or before, and confirms nothing.
-    Old,
-    Confirming,
 }
 
 struct PendingChange {
@@ -104,7 +93,6 @@ enum Cause {
     Shuts(Name, Seq),
     /// It opens the link at this port, whose agent has yet to see that it was shut.
     Reopens(Name),
-    OldAgent,
 }
 
 impl Key {
@@ -136,7 +124,7 @@ impl Router {
     }
 
     fn add(&mut self, change: &Change, now_us: u64) {
-        if self.agent == Agent::Old || self.changes.len() >= MOST_CHANGES {
+        if self.changes.len() >= MOST_CHANGES {
             self.end_while(|it| it.is_overdue(now_us));
         }
         let keys = change.ops.iter().filter_map(Key::of).collect();
@@ -163,13 +151,13 @@ impl Router {
     /// Whether one of `changes` still counts. Only time ends it where no agent will confirm it.
     fn awaits<T>(&self, seq: Seq, switch: SwitchId, view: &View<T>) -> bool {
         let change = &self.changes[self.changes.partition_point(|it| it.seq < seq)];
-        self.agent != Agent::Old && view.sequencer.reports_progress(switch)
+        view.sequencer.reports_progress(switch)
             || !change.is_overdue(view.now_us)
     }
 
     fn is_quiet(&self, placed: Seq, received: Seq) -> bool {
         let is_promised = self.quiet_at.is_some_and(|it| self.busy_at <= it && it <= placed);
-        received == placed && (is_promised || self.agent == Agent::Old)
+        received == placed && is_promised
     }
 
     fn writer_of(&self, key: &Key) -> Option<Seq> {
@@ -221,7 +209,7 @@ impl Pending {
 
     /// The same, or it will once it runs again.
     pub(crate) fn may_confirm<T>(&self, switch: SwitchId, view: &View<T>) -> bool {
-        self.router(switch, view).is_some_and(|it| it.agent != Agent::Old)
+        self.router(switch, view).is_some()
     }
 
     /// Says whether the progress counts. An agent's doesn't if it may rest on a report whose `seq` another
@@ -261,11 +249,7 @@ impl Pending {
         sequencer: &Sequencer<T>,
     ) -> Option<Seq> {
         let router = self.routers.get_mut(&report.switch).filter(|_| !report.sign_off)?;
-        let Some(installed) = report.installed else {
-            router.agent = router.agent.max(Agent::Old);
-            return None;
-        };
-        router.agent = Agent::Confirming;
+        let installed = report.installed?;
         match report.is_quiet {
             true => router.quiet_at = router.quiet_at.max(Some(report.last_seq)),
             false => router.busy_at = router.busy_at.max(report.last_seq),
@@ -286,8 +270,7 @@ impl Pending {
                 let first = || Router::unseen_through(change.seq, 0);
                 let router = self.routers.entry(change.switch).or_insert_with(first);
                 // An earlier agent may have counted reports that it never sent.
-                (router.agent, router.quiet_at, router.busy_at) =
-                    (Agent::Unheard, None, change.seq);
+                (router.quiet_at, router.busy_at) = (None, change.seq);
                 router.last_foreign = Seq(change.seq.0 - 1);
             }
             match self.routers.get_mut(&change.switch) {
@@ -382,11 +365,6 @@ impl Pending {
     fn own_cause<T>(&self, change: &Change, asked: Moment, view: &View<T>) -> Option<Cause> {
         let (switch, sequencer) = (change.switch, view.sequencer);
         let router = self.router(switch, view)?;
-        let keys = || change.ops.iter().filter_map(Key::of);
-        let is_old = router.agent == Agent::Old && sequencer.reports_progress(switch);
-        if is_old && keys().any(|it| it == Key::Filters) {
-            return Some(Cause::OldAgent);
-        }
         // A report that is held up would get a later `seq`, and with it a later date than its own.
         let is_held_up = view.now_us < asked.wall_us + PATIENCE_US / 2
             && sequencer.reports_progress(switch)
@@ -394,7 +372,7 @@ impl Pending {
         if is_held_up || self.is_busy(switch, view) {
             return Some(Cause::Busy);
         }
-        let writer = keys().filter_map(|key| router.writer_of(&key)).max();
+        let writer = change.ops.iter().filter_map(|op| router.writer_of(&Key::of(op)?)).max();
         writer.filter(|&it| router.awaits(it, switch, view)).map(Cause::Rewrites)
     }
 
@@ -409,9 +387,7 @@ impl Pending {
         let routers = candidate.seqs().filter_map(|(switch, _)| self.routers.get(&switch));
         let since_us = routers.map(|it| it.last_gated_us).fold(candidate.asked.wall_us, u64::max);
         view.now_us < since_us + PATIENCE_US
-            && self
-                .delay_of(candidate, installs, view)
-                .is_some_and(|it| !matches!(it.cause, Cause::OldAgent))
+            && self.delay_of(candidate, installs, view).is_some()
     }
 
     /// `None` too if an administrator has said that the switch has no agent any more.
@@ -442,9 +418,6 @@ impl Delay {
             Cause::Reopens(port) => format!(
                 "the agent of {name} has yet to see {port} go down; install the link's shut, and send \
                  this again"
-            ),
-            Cause::OldAgent => format!(
-                "the agent of {name} is too old to confirm anything but routes and ports; upgrade it"
             ),
         }
     }

@@ -2,12 +2,15 @@
 //!
 //! It is no report, so it is numbered only where it is placed, and a refusal leaves its switch known.
 //! The ledger gives the inverse as of some position. What is placed while that is read is applied here.
+//!
+//! An installed change is undone only once the later pending changes of its rules have ended.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use hopcheck_messages::{Undo, UndoTerms};
-use hopcheck_model::{Change, Expect, Inverse, Network, Seq, Step, SwitchId, limits};
+use hopcheck_model::{Change, Expect, Inverse, Network, Op, Origin, Seq, Step, SwitchId, limits};
 
 use crate::candidate::Candidate;
 use crate::missing::Lack;
@@ -15,8 +18,9 @@ use crate::names::vrfs_of;
 use crate::trial::Packed;
 use crate::{Action, Asker, EditId, Gate, Lookup, View, stray};
 
-/// How long an undo waits for a pause in an agent's reports, one of which would lose its `seq`.
-const AGENT_PATIENCE_US: u64 = 10_000_000;
+/// How long an undo waits for a later change to end, or for a pause in an agent's reports, one of which
+/// would lose its `seq`.
+const PATIENCE_US: u64 = 10_000_000;
 
 pub struct Undos<T>(BTreeMap<EditId, Pending<T>>);
 
@@ -29,7 +33,10 @@ struct Pending<T> {
     terms: UndoTerms,
     /// The switch's changes that have been placed since the ledger was asked.
     later: Vec<Change>,
-    inverse: Option<Inverse>,
+    /// The change itself too.
+    inverse: Option<(Inverse, Change)>,
+    /// A later one of its rules that is pending.
+    behind: Option<Seq>,
 }
 
 impl<T> Undos<T> {
@@ -74,10 +81,10 @@ impl<T: Clone> Gate<T> {
         let Undo { seq, attempt, sender, .. } = undo;
         let candidate = self.new_candidate(Step::default(), Asker::Edit(id), attempt, view);
         let Some(candidate) = self.unless_decided(id, candidate) else { return };
-        let (later, inverse) = Default::default();
+        let (later, inverse, behind) = Default::default();
         self.ask_for_inverse(
             id,
-            Pending { candidate, switch, seq, sender, terms, later, inverse },
+            Pending { candidate, switch, seq, sender, terms, later, inverse, behind },
             view,
         );
     }
@@ -88,7 +95,7 @@ impl<T: Clone> Gate<T> {
         self.out.actions.push(Action::LookUp(Lookup::Inverse { id, change, through: view.last() }));
     }
 
-    pub(crate) fn finish_inverse(&mut self, id: EditId, inverse: Option<Inverse>, view: &View<T>) {
+    pub(crate) fn finish_inverse(&mut self, id: EditId, inverse: Option<(Inverse, Change)>, view: &View<T>) {
         let pending = self.undos.0.remove(&id).expect("it was asked");
         if inverse.is_some() {
             self.undos.0.insert(id, Pending { inverse, ..pending });
@@ -106,16 +113,17 @@ impl<T: Clone> Gate<T> {
             let is_imminent = view.sequencer.has_taken(it.switch, next)
                 && view.sequencer.waits_for(it.switch, next).is_none()
                 && view.blind.lack_of(it.switch).is_none();
-            let awaits_agent = self.pending.is_amid_a_burst(it.switch, view)
-                && view.now_us < it.candidate.asked.wall_us + AGENT_PATIENCE_US;
+            let waits = view.now_us < it.candidate.asked.wall_us + PATIENCE_US
+                && (self.pending.is_amid_a_burst(it.switch, view)
+                    || it.behind.is_some_and(|seq| self.installs.is_pending(it.switch, seq)));
             let is_read = it.inverse.is_some()
                 && self.installs.needs_whole_inverse(it.switch, it.seq).is_some();
-            view.can_place && is_read && !is_imminent && !awaits_agent
+            view.can_place && is_read && !is_imminent && !waits
         };
         let Some((id, mut pending)) = self.undos.0.extract_if(.., is_due).next() else {
             return false;
         };
-        let mut inverse = pending.inverse.take().expect("it is due");
+        let (mut inverse, undone) = pending.inverse.take().expect("it is due");
         inverse.is_whole =
             self.installs.needs_whole_inverse(pending.switch, pending.seq) == Some(true);
         let unretained = inverse.earlier_needed();
@@ -125,22 +133,40 @@ impl<T: Clone> Gate<T> {
             self.ask_for_inverse(id, pending, view);
             return true;
         }
-        let Pending { candidate, switch, sender, terms, .. } = pending;
-        let Some(mut candidate) = self.unless_decided(id, candidate) else { return true };
-        let (change, _) = inverse_change(inverse, view.placed_seq(switch).next(), view.network);
-        let mut step = Step::from(Change { sender, ..change });
+        let Pending { switch, terms, .. } = pending;
+        let next = view.placed_seq(switch).next();
+        let (change, overtaken) = inverse_change(inverse.clone(), next, view.network);
+        let mut step = Step::from(Change {
+            sender: pending.sender.clone(),
+            origin: Origin::Undo { is_not_installed: terms.is_not_installed },
+            will_confirm: terms.will_confirm || undone.will_confirm && !terms.is_not_installed,
+            ..change
+        });
+        let Some(mut candidate) = self.unless_decided(id, pending.candidate) else { return true };
+        let behind = (overtaken > 0).then(|| {
+            let written = HashSet::from_iter(step.changes[0].ops.iter().map(Op::written));
+            let left = undone.ops.iter().filter(|op| !written.contains(&op.written()));
+            self.installs.make_way_for_undo(&step, left, self.pending.confirms(switch, view))
+        });
+        let behind = behind.flatten();
+        if behind.is_some() && view.now_us < candidate.asked.wall_us + PATIENCE_US {
+            let inverse = Some((inverse, undone));
+            self.undos.0.insert(id, Pending { candidate, inverse, behind, ..pending });
+            return true;
+        }
         step.expect = view.waived_for(&step);
         let is_amid_a_burst = self.pending.is_amid_a_burst(switch, view);
         let name = view.network.switch_name(switch);
         let busy = || format!("the agent of {name} is busy reporting; undo this again");
+        let later = |seq| {
+            format!("{name} seq {seq} writes the same rule, and is pending; confirm or undo it first")
+        };
         let lacked_right =
             Expect::check_locals(&step.changes).err().filter(|_| !terms.may_expect_anything);
         let problem = lacked_right.map(String::from).or_else(|| problem_with(&step, view));
-        match problem.or_else(|| is_amid_a_burst.then(busy)) {
+        match problem.or(behind.map(later)).or_else(|| is_amid_a_burst.then(busy)) {
             Some(problem) => self.refuse(candidate, problem, view),
             None => {
-                let inverse = (switch, step.changes[0].seq, terms.is_not_installed);
-                self.installs.undos.extend((!terms.is_presumed).then_some(inverse));
                 candidate.step = Arc::new(step);
                 self.place(vec![(candidate, None)], view);
             }

@@ -88,6 +88,7 @@ impl Mirror {
             }
         }
         let is_an_inverse = change.meta.as_ref().and_then(UndoNote::of).is_some();
+        let mut has_one_already = false;
         // A local prefix is only ever declared, so no router shows one.
         let keyed = ops.iter().filter_map(|op| Some((Key::of(op)?, op)));
         for (key, op) in keyed.filter(|it| !matches!(it.0, Key::Local(_))) {
@@ -106,8 +107,11 @@ impl Mirror {
                 self.pending.insert(key, op.clone(), change.seq, deadline_us);
                 self.shuts.handle_pending(op, change);
             } else {
-                self.pending.note_reasserted(op, change.seq, now_us);
+                has_one_already |= !op.is_of_a_premise();
             }
+        }
+        if has_one_already {
+            self.pending.note_unseen(change.seq);
         }
     }
 
@@ -123,9 +127,9 @@ impl Mirror {
         self.pending.are_installs(ops)
     }
 
-    /// The changes that the router has shown whole while an earlier one was pending.
-    pub fn take_shown_early(&mut self) -> Vec<Seq> {
-        std::mem::take(&mut self.pending.shown_early)
+    /// The changes up to this one that the router has been seen to install whole.
+    pub fn take_shown(&mut self, through: Seq) -> Vec<Seq> {
+        self.pending.shown.extract_if(.., |it| *it <= through).collect()
     }
 
     /// Whether only the cluster's word is lacking for some value to have run out by this time.
@@ -133,7 +137,7 @@ impl Mirror {
         self.pending.is_in_question(time_us)
     }
 
-    /// Takes the changes, in order, whose senders have waited for them and still have time.
+    /// Takes the changes, in order, whose senders are to confirm them and still have time.
     pub fn handle_awaited(&mut self, awaited: &[Seq], now_us: i64) {
         self.pending.handle_awaited(awaited, now_us);
     }
@@ -154,7 +158,6 @@ impl Mirror {
         self.used_ids.follow(&self.router, time_us);
         let shown = self.pending.values().filter(|(key, value)| self.own_value(key) == value.op);
         for key in Vec::from_iter(shown.map(|it| it.0.clone())) {
-            self.pending.note_value_reasserted(&key, time_us);
             self.end(&key);
         }
         let rules = self.pending.values_mut().filter(|it| !it.op.is_of_a_premise());
@@ -181,10 +184,10 @@ impl Mirror {
     }
 
     /// The writes that are about to be handled are no installs, although they may have the pending values.
-    pub fn handle_lost_carrier(&mut self, ops: &[Op], time_us: i64) {
+    pub fn handle_lost_carrier(&mut self, ops: &[Op]) {
         for (key, op) in ops.iter().filter_map(|op| Some((Key::of(op)?, op))) {
-            if self.pending.value_of(&key).is_some_and(|it| it.1 == op) {
-                self.pending.note_value_reasserted(&key, time_us);
+            if let Some((seq, _)) = self.pending.value_of(&key).filter(|it| it.1 == op) {
+                self.pending.note_unseen(seq);
             }
         }
     }
@@ -217,7 +220,6 @@ impl Mirror {
         }
         for (key, op) in self.pending.take_comparable(time_us) {
             if self.own_value(&key) == op {
-                self.pending.note_value_reasserted(&key, time_us);
                 self.end(&key);
             }
         }

@@ -3,8 +3,8 @@
 //! A key has at most one. Each belongs to the change that recorded it, and ends when that runs out: once
 //! its deadline has come, and the cluster has since said that no sender which waited for it has time left.
 //!
-//! A value that the router has already is **reasserted**. No install of it can be seen, so its change isn't
-//! confirmed while a sender that waited for it has time left.
+//! No install can be seen of a value that the router has already, so such a value is never pending here. The
+//! cluster knows whether its sender may write it yet.
 //!
 //! Where an inverse replaces a pending value, it is compared with the router only once that value
 //! [can no longer show](super::replaced).
@@ -21,7 +21,7 @@ use crate::propose::placeholder;
 const AT_ONCE_US: i64 = 2_000;
 /// How soon the cluster is asked again about a change whose sender still has time.
 const ASK_AGAIN_US: i64 = 1_000_000;
-/// The same for one whose value is reasserted or replaced. The next change of that rule waits for the answer.
+/// The same for one whose value is replaced. The next change of that rule waits for the answer.
 const ASK_SOON_US: i64 = 250_000;
 
 #[derive(Default)]
@@ -30,10 +30,8 @@ pub struct PendingValues {
     changes: BTreeMap<Seq, PendingChange>,
     /// Which of those has each key.
     writers: BTreeMap<Key, Seq>,
-    /// The changes that reassert a value, each with when the cluster is to be asked about it.
-    reasserting: BTreeMap<Seq, i64>,
-    /// Those that the router has shown whole while an earlier one was pending.
-    pub shown_early: Vec<Seq>,
+    /// Those whose values the router has all been seen to install.
+    pub shown: Vec<Seq>,
     replaced: ReplacedValues,
     /// The inverses that the cluster awaits, in order. It allows for the installs of what they replace.
     rollbacks: Vec<Seq>,
@@ -43,9 +41,9 @@ struct PendingChange {
     values: BTreeMap<Key, Value>,
     deadline_us: i64,
     has_run_out: bool,
-    /// How many values it has had, and how many of those the router has shown.
-    count: usize,
-    shown: usize,
+    /// How many of its values the router hasn't been seen to install, with those that it had already.
+    unseen: usize,
+    has_begun: bool,
     /// When the first showed, if some are for the same packets.
     torn_us: Option<i64>,
     /// It is an inverse, and the router has since been seen to install some of what it undoes.
@@ -90,27 +88,20 @@ impl PendingValues {
         self.changes.is_empty() && self.replaced.first_seq().is_none()
     }
 
-    /// The earliest change that has a value, reasserts one, or may yet install one that was replaced.
+    /// The earliest change that has a value, or may yet install one that was replaced.
     pub fn first_seq(&self) -> Option<Seq> {
-        let firsts = self.changes.keys().take(1).chain(self.reasserting.keys().take(1));
-        firsts.copied().chain(self.replaced.first_seq()).min()
+        self.changes.keys().next().copied().into_iter().chain(self.replaced.first_seq()).min()
     }
 
-    pub fn note_reasserted(&mut self, op: &Op, seq: Seq, now_us: i64) {
-        self.reasserting.extend((!op.is_of_a_premise()).then_some((seq, now_us)));
-    }
-
-    /// The key must have a value, which the router turns out to have.
-    pub fn note_value_reasserted(&mut self, key: &Key, now_us: i64) {
-        let seq = self.writers[key];
-        self.note_reasserted(&self.changes[&seq].values[key].op.clone(), seq, now_us);
+    /// The router has one of the change's values by some other way than its install.
+    pub fn note_unseen(&mut self, seq: Seq) {
+        self.changes.entry(seq).and_modify(|it| it.unseen += 1);
     }
 
     /// Forgets the changes after this one, but for their values, whose keys it returns.
     pub fn forget_after(&mut self, last: Seq) -> Vec<Key> {
-        self.reasserting.retain(|&seq, _| seq <= last);
         self.replaced.forget_after(last);
-        self.shown_early.retain(|&seq| seq <= last);
+        self.shown.retain(|&seq| seq <= last);
         self.changes.range(last.next()..).flat_map(|it| it.1.values.keys()).cloned().collect()
     }
 
@@ -144,13 +135,13 @@ impl PendingValues {
             values: BTreeMap::new(),
             deadline_us,
             has_run_out: false,
-            shown: 0,
+            has_begun: false,
             torn_us: None,
             is_needed: false,
-            count: 0,
+            unseen: 0,
         };
         let change = self.changes.entry(seq).or_insert_with(new);
-        change.count += 1;
+        change.unseen += 1;
         change.values.insert(key, Value { op, doubt: None });
     }
 
@@ -218,10 +209,10 @@ impl PendingValues {
     pub fn note_written(&mut self, key: &Key, op: &Op, time_us: i64) {
         let change = self.writers.get(key).and_then(|seq| self.changes.get_mut(seq));
         if let Some(change) = change.filter(|it| it.values[key].op == *op) {
-            if change.shown == 0 && change.has_overlapping_values() {
+            if !std::mem::replace(&mut change.has_begun, true) && change.has_overlapping_values() {
                 change.torn_us = Some(time_us);
             }
-            change.shown += 1;
+            change.unseen -= 1;
         }
     }
 
@@ -241,8 +232,7 @@ impl PendingValues {
         let change = self.changes.get_mut(&seq).expect("a writer has a value");
         let value = change.values.remove(key);
         if change.values.is_empty() {
-            let is_shown = change.shown == change.count && !self.reasserting.contains_key(&seq);
-            self.shown_early.extend((is_shown && self.first_seq() < Some(seq)).then_some(seq));
+            self.shown.extend((change.unseen == 0).then_some(seq));
             self.changes.remove(&seq);
         }
         value
@@ -251,7 +241,6 @@ impl PendingValues {
     /// Whether the cluster has to be asked about some change by this time.
     pub fn is_in_question(&self, time_us: i64) -> bool {
         self.changes.values().any(|it| !it.has_run_out && it.deadline_us <= time_us)
-            || self.reasserting.values().any(|&ask_us| ask_us <= time_us)
             || self.replaced.is_in_question(time_us)
     }
 
@@ -259,10 +248,6 @@ impl PendingValues {
         // One that is behind another can't be confirmed yet, and its sender may begin to wait meanwhile.
         let may_be_awaited = |seq| awaited.first().is_some_and(|&first| first <= seq);
         self.replaced.handle_awaited(may_be_awaited, now_us, now_us + ASK_SOON_US);
-        self.reasserting.retain(|seq, ask_us| {
-            *ask_us = now_us + ASK_SOON_US;
-            may_be_awaited(*seq)
-        });
         for (seq, change) in self.changes.iter_mut().filter(|it| it.1.deadline_us <= now_us) {
             change.has_run_out = awaited.binary_search(seq).is_err();
             if !change.has_run_out {

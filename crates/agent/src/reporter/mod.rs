@@ -29,8 +29,6 @@ use crate::mirror::Mirror;
 
 /// With this many reports unanswered, as in an outage, later ones wait.
 const MOST_UNDER_WAY: usize = 4096;
-/// The cluster takes a change to have been uninstalled until this long before its confirmation.
-const INSTALL_LAG_US: i64 = 100_000;
 
 /// Whether the next `seq` is the agent's.
 #[derive(Clone, Copy, PartialEq)]
@@ -91,9 +89,8 @@ pub struct Reporter {
     installed: Seq,
     /// What that comes to once the report with this id is recorded.
     installed_with: BTreeMap<u64, Seq>,
-    /// For each install that was read late, a time, and what `installed` mustn't pass until then. So any
-    /// report that may have overtaken it is unchecked.
-    late_installs: VecDeque<(i64, Seq)>,
+    /// The router had those changes' values, or others in their place, by then.
+    installed_us: i64,
     acknowledged: BTreeSet<u64>,
     unsent: VecDeque<u64>,
     last_id: u64,
@@ -138,7 +135,7 @@ impl Reporter {
             under_way: BTreeMap::new(),
             installed: Seq(0),
             installed_with: BTreeMap::new(),
-            late_installs: VecDeque::new(),
+            installed_us: 0,
             acknowledged: BTreeSet::new(),
             unsent: VecDeque::new(),
             last_id: 0,
@@ -247,9 +244,9 @@ impl Reporter {
         let time_us =
             *self.time_us.insert(self.time_us.map_or(time_us, |last| time_us.max(last + 1)));
         self.note_local_prefixes(&ops);
-        while self.late_installs.pop_front_if(|it| it.0 < time_us).is_some() {}
         if !self.is_synced {
             self.mirror.handle_unreported(&ops, time_us);
+            self.installed_us = self.installed_us.max(time_us);
             self.behind_us = is_a_change.then_some(merged_since_us.unwrap_or(time_us));
             self.unseen_us = self.unseen_us.or(merged_since_us);
             return;
@@ -258,10 +255,7 @@ impl Reporter {
         if let Some(since_us) = merged_since_us {
             match is_merged || ops.iter().any(|it| it.written() == Doubt::Reading.end().written()) {
                 true => self.send_gap(since_us),
-                false if !has_new_rules && self.mirror.are_installs(&ops) => {
-                    let before = self.shown_through();
-                    self.late_installs.push_back((time_us + INSTALL_LAG_US, before));
-                }
+                false if !has_new_rules && self.mirror.are_installs(&ops) => {}
                 false => self.send_undated(since_us, &ops),
             }
             // The record may have a local prefix that the router's tables never had.
@@ -272,10 +266,19 @@ impl Reporter {
             ops.retain(is_news);
         }
         if has_lost_carrier {
-            self.mirror.handle_lost_carrier(&ops, time_us);
+            self.mirror.handle_lost_carrier(&ops);
         }
+        let first = self.mirror.first_pending();
         let reports = self.mirror.handle_written(ops, has_new_rules, time_us);
+        self.date_installs(first, time_us);
         self.send_reports(reports);
+    }
+
+    /// `first` was the first pending change just before this time.
+    fn date_installs(&mut self, first: Option<Seq>, time_us: i64) {
+        if first.is_some() && first != self.mirror.first_pending() {
+            self.installed_us = self.installed_us.max(time_us);
+        }
     }
 
     fn note_local_prefixes(&mut self, ops: &[Op]) {
@@ -317,13 +320,13 @@ impl Reporter {
         if is_level { self.installed_on_router() } else { self.installed }
     }
 
-    /// The same, if all reports so far were recorded.
-    fn installed_on_router(&self) -> Seq {
-        let shown = self.shown_through();
-        self.late_installs.front().map_or(shown, |it| shown.min(it.1))
+    /// By when that was so on the router.
+    pub fn installed_us(&self) -> i64 {
+        self.installed_us
     }
 
-    fn shown_through(&self) -> Seq {
+    /// As [`Self::installed`], if all reports so far were recorded.
+    fn installed_on_router(&self) -> Seq {
         self.mirror.first_pending().map_or(self.seq, |first| self.seq.min(Seq(first.0 - 1)))
     }
 

@@ -74,8 +74,10 @@ impl Reporter {
         let Fetch::Started { count } = std::mem::replace(&mut self.fetch, Fetch::Idle) else {
             unreachable!("a reading was started")
         };
+        let first = self.mirror.first_pending();
         self.mirror.handle_last_seq(last_seq);
         changes.iter().for_each(|it| self.mirror.handle_recorded(it, now_us));
+        self.date_installs(first, now_us);
         let is_gated = |it: &Change| it.time_us.is_none() && !it.ops.contains(&Op::Clear);
         let is_followed = is_whole && last_seq >= self.seq && changes.iter().all(is_gated);
         // Without tables there is no resync, which alone may skip the `seq`s that a restore has lost.
@@ -94,8 +96,8 @@ impl Reporter {
         }
     }
 
-    /// Takes the rest of a reading, each in order: the changes whose senders have waited and still have
-    /// time, and the pending inverses.
+    /// Takes the rest of a reading, each in order: the changes whose senders are to confirm them and
+    /// still have time, and the pending inverses.
     pub fn handle_pending(&mut self, awaited: &[Seq], rollbacks: &[Seq], now_us: i64) {
         self.mirror.handle_awaited(awaited, now_us);
         self.mirror.handle_rollbacks(rollbacks);

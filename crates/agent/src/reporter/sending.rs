@@ -1,7 +1,7 @@
 //! Makes the reports that bring the record to the switch's tables.
 
 use hopcheck_client::Span;
-use hopcheck_model::{Change, Meta, Op, Seq, Tables, limits};
+use hopcheck_model::{Change, Meta, Op, Origin, Seq, Tables, limits};
 
 use super::{Reporter, SeqTurn};
 use crate::doubts::Doubt;
@@ -98,10 +98,10 @@ impl Reporter {
         }
     }
 
-    /// The changes to confirm one by one, since an earlier one keeps [`Self::installed`] back.
+    /// The changes to confirm, since the router was seen to install them, once what came of that is recorded.
     pub fn poll_confirmations(&mut self) -> Vec<Seq> {
         let is_level = self.is_synced && self.under_way.is_empty();
-        if is_level { self.mirror.take_shown_early() } else { Vec::new() }
+        self.mirror.take_shown(if is_level { self.seq } else { self.installed })
     }
 
     /// Only their `seq`s change, since the cluster knows a refused report again by the rest.
@@ -150,6 +150,7 @@ impl Reporter {
             _ => None,
         };
         let meta = meta.map(|it| Meta::parse(it).expect("it is JSON"));
+        let is_sure = kind == ReportKind::Correction { is_sure: true };
         // A progress report has already covered the last time that was observed.
         self.time_us = self.time_us.map(|time_us| time_us + 1);
         // The change that takes a link's subnet away also ends its declaration.
@@ -158,6 +159,7 @@ impl Reporter {
         self.enqueue(Change {
             resync: kind == ReportKind::Resync,
             meta,
+            origin: if is_sure { Origin::Correction } else { Origin::Unstated },
             time_us: self.time_us,
             expect: [links.concat(), self.mirror.shuts.expectations(&ops)].concat(),
             ..Change::new(self.switch, Seq::default(), ops)

@@ -3,9 +3,11 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use hopcheck_model::{Change, Name, Network, Op, Seq, SwitchId};
+use hopcheck_model::{Change, Name, Network, Op, Origin, Seq, SwitchId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use super::state::State;
 
 #[derive(Debug)]
 pub struct PendingInstall {
@@ -23,7 +25,7 @@ pub struct PendingInstall {
     pub setback: Option<Box<Setback>>,
     /// It is a rollback, and has been called unchecked.
     pub is_unchecked: bool,
-    pub facts: Facts,
+    pub state: State,
 }
 
 /// An operation, as hashes. Two rules that have the same only get a change gated again.
@@ -33,28 +35,6 @@ pub struct Write {
     pub value: u64,
     /// The latest report of that rule has another value.
     pub is_replaced: bool,
-}
-
-/// What has happened to a change since it was recorded. This is a stored format.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Facts {
-    /// Its sender has begun to wait for it, and no resync has come since. Or it is the rollback of a
-    /// change that has been confirmed since.
-    pub is_awaited: bool,
-    pub was_clear: bool,
-    /// A report has given one of its rules another value since it was clear.
-    pub is_overwritten: bool,
-    pub is_rollback: bool,
-    /// A rollback has left it some rules. So its own inverse has to take that change back too. Or it is
-    /// a rollback that its sender takes to be needless, though the change counted as installed.
-    pub follows_a_rollback: bool,
-    /// A leader of 0.7.0, which notes nothing here, has had it. It is stored apart.
-    #[serde(skip)]
-    pub may_have_been_clear: bool,
-    /// It is a rollback of a change that counted as installed, so the switch can stay as it is. It is
-    /// stored apart too.
-    #[serde(skip)]
-    pub undoes_an_install: bool,
 }
 
 /// Why a change's verdict can't be relied on. This is a stored format.
@@ -74,12 +54,17 @@ pub enum Setback {
         seq: Seq,
     },
     Untracked,
+    /// Its undo waits for the later changes of its rules to end.
+    ToBeUndone {
+        switch: SwitchId,
+        seq: Seq,
+    },
 }
 
 impl PendingInstall {
     /// One of which nothing else is known.
     pub fn named(switch: SwitchId, seq: Seq) -> Self {
-        let (sender, writes, undoes, since_us, deadline_us, setback, facts) = Default::default();
+        let (sender, writes, undoes, since_us, deadline_us, setback, state) = Default::default();
         Self {
             switch,
             seq,
@@ -91,7 +76,7 @@ impl PendingInstall {
             since_us,
             deadline_us,
             setback,
-            facts,
+            state,
         }
     }
 
@@ -106,7 +91,7 @@ impl PendingInstall {
         let undoes = super::steps::note_of(change).map(|it| it.undoes);
         Self {
             sender: hash(&change.sender),
-            is_a_proxys: super::steps::is_a_proxys(change),
+            is_a_proxys: change.origin == Origin::Proxy,
             writes,
             undoes,
             ..Self::named(change.switch, change.seq)
@@ -118,41 +103,17 @@ impl PendingInstall {
     }
 }
 
-impl Facts {
-    /// Whether its sender is known to have had no leave to install it.
-    pub fn was_held_back(self) -> bool {
-        self.is_awaited && !self.was_clear && !self.may_have_been_clear
-    }
-
-    /// Whether the switch may lack the values that its inverse brings back, even if it isn't installed.
-    pub fn needs_its_inverse(self) -> bool {
-        self.is_rollback || self.follows_a_rollback
-    }
-
-    /// Whether it is clear although a change that it counted on has failed. The switch may have values that
-    /// only it takes away. To undo it in turn would bring in others, which that may never have had.
-    pub fn goes_ahead_anyway(self) -> bool {
-        self.is_rollback && !self.undoes_an_install
-    }
-
-    /// Nobody may expect to have to install a rollback that finishes an earlier one.
-    pub fn needs_evidence(self) -> bool {
-        self.is_awaited || self.is_rollback && self.follows_a_rollback
-    }
-
-    /// Whether its sender has leave to install values that the record no longer has.
-    pub fn may_land_unrecorded(self) -> bool {
-        self.was_clear && self.is_overwritten
-    }
-}
-
 fn hash(value: impl std::hash::Hash) -> u64 {
     FixedState::default().hash_one(value)
 }
 
+pub fn rule_of(switch: SwitchId, op: &Op) -> u64 {
+    hash((switch, op.written()))
+}
+
 pub fn writes_of(change: &Change) -> impl Iterator<Item = Write> {
     change.ops.iter().map(|op| Write {
-        rule: hash((change.switch, op.written())),
+        rule: rule_of(change.switch, op),
         value: hash(op),
         is_replaced: false,
     })
@@ -166,6 +127,7 @@ impl Setback {
     pub fn describe(self, network: &Network) -> String {
         let (switch, seq, what) = match self {
             Self::Undone { switch, seq } => (switch, seq, "has been undone"),
+            Self::ToBeUndone { switch, seq } => (switch, seq, "is being undone"),
             Self::Overwritten { switch, seq } => (switch, seq, "a report has since overwritten"),
             Self::OutOfTime { switch, seq } => (switch, seq, "wasn't confirmed in time"),
             Self::Untracked => {

@@ -9,8 +9,10 @@
 //! and only the sender who confirms waits for a checkpoint.
 
 mod change;
+mod earlier;
 mod overlaps;
 mod overtaking;
+mod state;
 mod steps;
 mod stored;
 mod table;
@@ -20,14 +22,16 @@ mod unchecked;
 mod undone;
 mod uninstalled;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use hopcheck_messages::{InstallAnswer, InstallRequest, InstallStage};
-use hopcheck_model::{Footprint, Name, Network, Position, Seq, Step, SwitchId};
+use hopcheck_model::{Footprint, Name, Network, Op, Position, Seq, Step, SwitchId};
 use hopcheck_order::{Progress, Sequencer};
 use smallvec::SmallVec;
 
+use self::change::{Setback, rule_of};
 use self::overlaps::ChangeId;
 use self::overtaking::Overtaking;
 pub use self::overtaking::{ReportSort, TimedReport};
@@ -45,10 +49,8 @@ use crate::{Blob, Blobs, Lookup, Memory, Pending, View};
 /// How often a checkpoint is taken while a sender waits for one, and otherwise.
 const AWAITED_CHECKPOINT_US: u64 = 20_000;
 const CHECKPOINT_US: u64 = 200_000;
-/// While a change is overdue, so that a new leader has few steps to read, and all are retained.
+/// While a change is overdue or has lately ended, so that a new leader has few steps to read, and all are retained.
 const IDLE_CHECKPOINT_US: u64 = 1_000_000;
-/// A sender's wait may be on its way for this long after its verdict.
-const WAIT_WITHIN_US: u64 = 250_000;
 /// A leader is handed the time far more often. After a longer gap it was paused, or its clock has jumped.
 const LONGEST_TICK_US: u64 = 1_000_000;
 
@@ -56,8 +58,6 @@ pub struct Installs<T> {
     table: InstallTable,
     overtaking: Overtaking,
     logged_retractions: LoggedRetractions,
-    /// The inverses, about to be placed, each with whether its sender has said that nothing was installed.
-    pub(crate) undos: Vec<(SwitchId, Seq, bool)>,
     /// Until it is asked for.
     inherited: Option<InheritedInstalls>,
     /// What has happened while the table is being read from the ledger.
@@ -79,10 +79,6 @@ enum Event<T> {
         narrowed: Option<Footprint>,
         is_gated: bool,
         has_agent: bool,
-        /// An undo by a change's own sender doesn't say that the change wasn't installed.
-        is_unsure: bool,
-        /// An undo says so, and its sender will install no inverse.
-        is_disowned: bool,
     },
     LoggedAsRollback(Position),
     Request {
@@ -112,9 +108,8 @@ impl<T> Installs<T> {
         table.unchecked_inverses = UncheckedInverses::read(blobs);
         Self {
             table,
-            overtaking: Overtaking::default(),
+            overtaking: Overtaking::read(blobs),
             logged_retractions: LoggedRetractions::read(blobs, last),
-            undos: Vec::new(),
             backlog: inherited.is_some().then(Vec::new),
             inherited,
             waiting: HashMap::default(),
@@ -136,28 +131,59 @@ impl<T> Installs<T> {
         self.backlog.is_some() || self.table.shuts(switch, port, through.next())
     }
 
-    /// The switch's changes whose senders have waited for them and still have time, or have yet to get
-    /// round to waiting. `None` while a new leader is finding out.
+    /// The switch's changes whose senders are to confirm them, and still have time. `None` while a new
+    /// leader is finding out.
     pub fn awaited(&self, switch: SwitchId) -> Option<Vec<Seq>> {
         let table = &self.table;
         let in_time =
             table.of_switch(switch, 0..=u64::MAX).filter(|&id| table.overdue.get(id).is_none());
-        let awaited = in_time.map(|id| &table.get(id).1);
-        let awaited = awaited.filter(|it| it.facts.is_awaited || table.age_us(it) < WAIT_WITHIN_US);
+        let awaited = in_time.map(|id| &table.get(id).1).filter(|it| it.state.needs_evidence);
         self.backlog.is_none().then(|| awaited.map(|it| it.seq).collect())
     }
 
     /// The switch's pending inverses.
     pub fn rollbacks(&self, switch: SwitchId) -> Vec<Seq> {
         let pending = self.table.of_switch(switch, 0..=u64::MAX).map(|id| &self.table.get(id).1);
-        pending.filter(|it| it.facts.is_rollback).map(|it| it.seq).collect()
+        pending.filter(|it| it.state.is_rollback).map(|it| it.seq).collect()
     }
 
     /// Whether the change's inverse must write all its rules, even those whose recorded values stay.
     /// `None` while a new leader is finding out.
     pub fn needs_whole_inverse(&self, switch: SwitchId, seq: Seq) -> Option<bool> {
-        let facts = self.table.id_of(switch, seq).map(|id| self.table.get(id).1.facts);
-        self.backlog.is_none().then(|| facts.is_some_and(|it| it.needs_its_inverse()))
+        let state = self.table.id_of(switch, seq).map(|id| self.table.get(id).1.state);
+        self.backlog.is_none().then(|| state.is_some_and(|it| it.needs_its_inverse()))
+    }
+
+    pub(crate) fn is_pending(&self, switch: SwitchId, seq: Seq) -> bool {
+        self.table.id_of(switch, seq).is_some()
+    }
+
+    /// An undo leaves the rules of `left` to later changes. If one of those failed, its inverse would have to
+    /// take back this change too, whatever that counted on. So the undo waits for those that somebody is to
+    /// confirm, and has them gated again unless they are clear. Returns the latest.
+    pub(crate) fn make_way_for_undo<'a>(
+        &mut self,
+        undo: &Step,
+        left: impl Iterator<Item = &'a Op>,
+        has_agent: bool,
+    ) -> Option<Seq> {
+        let table = &mut self.table;
+        let (switch, seq) = untimed_inverses(undo).next().map(|it| (it.0.switch, it.1))?;
+        (table.kind_of(undo, has_agent) == StepKind::Rollback).then_some(())?;
+        let mut later = BTreeSet::from_iter(table.unread_of(switch));
+        for op in left {
+            match op {
+                Op::Clear => later.extend(table.of_switch(switch, seq.0..=u64::MAX)),
+                _ => later.extend(table.writers_of(rule_of(switch, op)).map(|it| it.0)),
+            }
+        }
+        later.retain(|&id| table.get(id).1.seq > seq && table.get(id).1.state.needs_evidence);
+        for &id in &later {
+            if !table.get(id).1.state.was_clear() {
+                table.deny(id, Setback::ToBeUndone { switch, seq });
+            }
+        }
+        later.last().map(|&id| table.get(id).1.seq)
     }
 
     /// How many changes are overdue, and which, from the oldest.
@@ -181,26 +207,15 @@ impl<T> Installs<T> {
     ) -> Vec<Blob> {
         let mut blobs = Vec::new();
         let has_agent = step.changes.iter().any(|it| agents.confirms(it.switch, view));
-        let own = step.changes.first().map(|it| (it.switch, it.seq));
-        let said = self.undos.extract_if(.., |it| own == Some((it.0, it.1))).last().map(|it| it.2);
-        let (is_unsure, is_disowned) = (said == Some(false) || has_agent, said == Some(true));
         if !is_gated && untimed_inverses(&step).next().is_some() {
             // While the table is being read, every inverse looks like a rollback.
-            if self.table.kind_of(&step, is_unsure) == StepKind::Rollback {
+            if self.table.kind_of(&step, has_agent) == StepKind::Rollback {
                 blobs.extend(self.first_checkpoint(Position(0)).into_iter().flatten());
                 blobs.push(stored::write_rollback(position));
                 self.handle(Event::LoggedAsRollback(position));
             }
         }
-        self.handle(Event::Placed {
-            position,
-            step,
-            narrowed,
-            is_gated,
-            has_agent,
-            is_unsure,
-            is_disowned,
-        });
+        self.handle(Event::Placed { position, step, narrowed, is_gated, has_agent });
         self.overtaking.follow(&mut self.table, agents, view);
         blobs.append(&mut self.logged_retractions.unlogged);
         blobs
@@ -224,8 +239,8 @@ impl<T> Installs<T> {
     }
 
     /// An agent awaits the install of no change up to `seq`. It keeps saying so, so no backlog has this.
-    pub(crate) fn handle_installed(&mut self, progress: &Progress, seq: Seq) {
-        self.overtaking.handle_progress(progress, seq);
+    pub(crate) fn handle_installed(&mut self, progress: &Progress, seq: Seq, sequencer: &Sequencer<T>) {
+        self.overtaking.handle_progress(progress, seq, sequencer.near_us());
         self.table.confirm_through(progress.switch, seq);
     }
 
@@ -276,7 +291,7 @@ impl<T> Installs<T> {
         let mut blobs = if self.is_checkpoint_due(last) {
             self.take_checkpoint(last)
         } else {
-            stored::take_new_facts(&mut self.table)
+            stored::take_new_states(&mut self.table)
         };
         blobs.append(&mut self.logged_retractions.unlogged);
         let lookup = self.inherited.take().map(Lookup::Installs);
@@ -288,17 +303,9 @@ impl<T> Installs<T> {
             return backlog.push(event);
         }
         match event {
-            Event::Placed {
-                position,
-                step,
-                narrowed,
-                is_gated,
-                has_agent,
-                is_unsure,
-                is_disowned,
-            } => {
+            Event::Placed { position, step, narrowed, is_gated, has_agent } => {
                 let kind =
-                    if is_gated { StepKind::Gated } else { self.table.kind_of(&step, is_unsure) };
+                    if is_gated { StepKind::Gated } else { self.table.kind_of(&step, has_agent) };
                 if !is_gated {
                     self.table.note_retraction(position, &step, has_agent);
                 }
@@ -306,11 +313,6 @@ impl<T> Installs<T> {
                     self.logged_retractions.insert(position);
                 }
                 self.table.handle_step(position, &step, narrowed.as_ref(), kind);
-                if is_disowned {
-                    // The change counted as installed, so one of two words is wrong. Time can't tell which.
-                    let id = ChangeId::first_at(position);
-                    self.table.note(id, |it| it.follows_a_rollback |= it.undoes_an_install);
-                }
             }
             Event::LoggedAsRollback(position) => {
                 self.table.unstored.rollbacks.push(position.0);
@@ -349,7 +351,9 @@ impl<T> Installs<T> {
             || checkpoint.is_incomplete != self.table.is_incomplete()
         {
             CHECKPOINT_US
-        } else if !self.table.overdue.is_empty() && checkpoint.through < last {
+        } else if (!self.table.overdue.is_empty() || self.overtaking.is_stored())
+            && checkpoint.through < last
+        {
             IDLE_CHECKPOINT_US
         } else {
             return false;
@@ -359,7 +363,8 @@ impl<T> Installs<T> {
     }
 
     fn take_checkpoint(&mut self, last: Position) -> Vec<Blob> {
-        let (checkpoint, blobs) = Checkpoint::take(&mut self.table, last);
+        let (checkpoint, mut blobs) = Checkpoint::take(&mut self.table, last);
+        blobs.extend(self.overtaking.store(last));
         // A microsecond for each byte keeps checkpoints under a megabyte a second.
         let bytes: usize = blobs.iter().filter_map(|(_, value)| Some(value.as_ref()?.len())).sum();
         (self.checkpoint, self.checkpoint_us) = (Some(checkpoint), self.now_us + bytes as u64);

@@ -1,21 +1,25 @@
 //! Reports that may have been installed before a pending change which their verdicts counted on.
 //!
-//! Nobody has judged the state in between. The change's agent tells until when it was uninstalled, and that
+//! Nobody has judged the state in between. The change's agent tells by when it was installed, and that
 //! time is kept for the rewind window, since the report may come later. A report that can't be told is unchecked.
 //!
 //! Reports are decided in their order, so one stored position says which a new leader needn't look at again.
+//! The checkpoint that ends a change also has its time, so a new leader can decide the others.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use foldhash::HashMap;
 use hopcheck_model::{Change, Footprint, Op, Position, Seq, Step, SwitchId, UndoNote, Written};
-use hopcheck_order::Progress;
+use hopcheck_order::{Progress, Stamp};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Installs;
 use super::overlaps::{ChangeId, OverlapMap};
+use super::state::Stage;
+use super::stored::shortened;
 use super::table::InstallTable;
-use crate::blobs::{self, Blob};
+use crate::blobs::{self, Blob, Blobs};
 use crate::{Pending, View};
 
 /// The position of the last report that was called unchecked.
@@ -24,9 +28,11 @@ pub const TOLD: &str = "gate.overtaken";
 pub const MOST_OPEN: usize = 100_000;
 /// So is one that overlaps more changes of its time than this.
 const MOST_LOOKED_AT: usize = 256;
-/// How long an agent may take to confirm an install. Amid a burst, its reports have to be acknowledged first.
-const QUIET_LAG_US: u64 = 100_000;
-const BUSY_LAG_US: u64 = 1_000_000;
+/// Its value is a [`StoredEnds`].
+const ENDS: &str = "gate.ended-installs";
+/// So many of the latest ends are stored, each with so many routes. The rest count as overlapping everything.
+const MOST_STORED: usize = 64;
+const MOST_STORED_ROUTES: usize = 4;
 /// How long a silent agent is waited for.
 const PATIENCE_US: u64 = 5_000_000;
 
@@ -57,13 +63,21 @@ pub struct Overtaking {
     /// Some that have ended otherwise, each with its time.
     ended: VecDeque<(u64, ChangeId)>,
     confirmed: VecDeque<Confirmed>,
-    agents: HashMap<SwitchId, Heard>,
+    /// The last few that have stopped being pending, and the highest `until_us` of those before.
+    latest_ends: VecDeque<ChangeId>,
+    earlier_until_us: Option<u64>,
+    /// The log has some of those.
+    is_stored: bool,
+    /// What each switch's agent hasn't confirmed was uninstalled then.
+    heard_us: HashMap<SwitchId, u64>,
     reports: VecDeque<OpenReport>,
     /// These wait for a new leader's table.
     unmatched: Vec<(TimedReport, Footprint)>,
+    inherited: Option<StoredEnds>,
 }
 
 /// A change of a switch with an agent, which is pending or lately was.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct WatchedChange {
     switch: SwitchId,
     seq: Seq,
@@ -81,11 +95,25 @@ struct Confirmed {
     first: ChangeId,
 }
 
-#[derive(Default)]
-struct Heard {
-    /// What the agent hasn't confirmed was uninstalled then.
-    time_us: u64,
-    is_busy: bool,
+/// This is a stored format.
+#[derive(Serialize, Deserialize)]
+struct StoredEnds {
+    first_undecided: Position,
+    changes: Vec<(Position, u32, Footprint, WatchedChange)>,
+}
+
+/// The reports that a new leader must hold against the changes that have ended.
+#[derive(Clone, Copy, Debug)]
+pub struct Undecided {
+    pub first: Position,
+    pub until_us: u64,
+}
+
+impl Undecided {
+    pub fn read(blobs: &Blobs) -> Option<Self> {
+        let StoredEnds { first_undecided, changes } = blobs::read(blobs, ENDS)?;
+        Some(Self { first: first_undecided, until_us: changes.iter().map(|it| it.3.until_us).max()? })
+    }
 }
 
 struct OpenReport {
@@ -96,9 +124,8 @@ struct OpenReport {
 }
 
 impl TimedReport {
-    /// For a step of reports. One that only declares something, or casts doubt, alters no path. With no time,
-    /// it may be of any age.
-    pub fn of(position: Position, step: &Step) -> Option<Self> {
+    /// For a step of reports. One that only declares something, or casts doubt, alters no path.
+    pub fn of(position: Position, step: &Step, Stamp { at_us, .. }: Stamp) -> Option<Self> {
         let altering = step.changes.iter().filter(|it| it.ops.iter().any(is_installed));
         let report = |it: &Change| {
             let sort = match it.time_us {
@@ -106,7 +133,6 @@ impl TimedReport {
                 None if it.resync => ReportSort::Resync,
                 _ => ReportSort::Install,
             };
-            let at_us = it.time_us.unwrap_or(0).max(0) as u64;
             Self { position, switch: it.switch, seq: it.seq, at_us, sort }
         };
         altering.map(report).min_by_key(|it| it.sort as u8)
@@ -114,12 +140,12 @@ impl TimedReport {
 
     /// Call this once the table has its step.
     fn may_be_installed<T>(&self, table: &InstallTable, agents: &Pending, view: &View<T>) -> bool {
-        let facts = || table.id_of(self.switch, self.seq).map(|id| table.get(id).1.facts);
+        let state = || table.id_of(self.switch, self.seq).map(|id| table.get(id).1.state);
         match self.sort {
             ReportSort::Install => true,
             _ if agents.may_confirm(self.switch, view) => false,
             ReportSort::Resync => true,
-            ReportSort::Inverse => facts().is_some_and(|it| !it.is_awaited),
+            ReportSort::Inverse => state().is_some_and(|it| it.stage == Stage::Recorded),
         }
     }
 }
@@ -130,6 +156,51 @@ fn is_installed(op: &Op) -> bool {
 }
 
 impl Overtaking {
+    pub fn read(blobs: &Blobs) -> Self {
+        let inherited: Option<StoredEnds> = blobs::read(blobs, ENDS);
+        Self { is_stored: inherited.is_some(), inherited, ..Self::default() }
+    }
+
+    pub fn is_stored(&self) -> bool {
+        self.is_stored
+    }
+
+    /// What to log with a checkpoint as of this position.
+    pub fn store(&mut self, last: Position) -> Option<Blob> {
+        let stored = |id: ChangeId| {
+            let (footprint, change) = self.changes.get(id)?;
+            Some((id.position, id.index, shortened(footprint, MOST_STORED_ROUTES), *change))
+        };
+        let mut changes = Vec::from_iter(self.latest_ends.iter().copied().filter_map(stored));
+        // The first stands for those before it too.
+        if let Some((until_us, (at, index, footprint, change))) =
+            self.earlier_until_us.zip(changes.first_mut())
+        {
+            (*at, *index, *footprint) = (Position(0), 0, Footprint::Everything);
+            (change.placed_us, change.until_us) = (0, change.until_us.max(until_us));
+        }
+        let first_undecided = self.reports.front().map_or(last.next(), |it| it.report.position);
+        let was_stored = std::mem::replace(&mut self.is_stored, !changes.is_empty());
+        match self.is_stored {
+            true => Some(blobs::write(ENDS, &StoredEnds { first_undecided, changes })),
+            false => was_stored.then(|| (ENDS.into(), None)),
+        }
+    }
+
+    fn watch(&mut self, id: ChangeId, footprint: Footprint, change: WatchedChange) {
+        self.by_seq.insert((change.switch, change.seq), id);
+        self.changes.insert(id, footprint, change);
+        self.unconfirmed.insert(id);
+    }
+
+    fn note_end(&mut self, id: ChangeId) {
+        self.latest_ends.push_back(id);
+        if self.latest_ends.len() > MOST_STORED {
+            let first = self.latest_ends.pop_front().and_then(|it| self.changes.get(it));
+            self.earlier_until_us = self.earlier_until_us.max(first.map(|it| it.1.until_us));
+        }
+    }
+
     /// Takes in the changes that the table has gained, widened or ended.
     pub fn follow<T>(&mut self, table: &mut InstallTable, agents: &Pending, view: &View<T>) {
         let (sequencer, now_us) = (view.sequencer, view.sequencer.present_us());
@@ -139,17 +210,22 @@ impl Overtaking {
                 (Some((footprint, it)), None) if agents.may_confirm(it.switch, view) => {
                     let placed_us = sequencer.gated_since_us().saturating_sub(sequencer.near_us());
                     let (switch, seq, until_us) = (it.switch, it.seq, u64::MAX);
-                    let change = WatchedChange { switch, seq, placed_us, until_us };
-                    self.changes.insert(id, footprint.clone(), change);
-                    self.unconfirmed.insert(id);
-                    self.by_seq.insert((switch, seq), id);
-                }
-                (None, Some(change)) if change.until_us == u64::MAX => {
-                    change.until_us = now_us;
-                    self.ended.push_back((now_us, id));
+                    self.watch(id, footprint.clone(), WatchedChange { switch, seq, placed_us, until_us });
                 }
                 _ => {}
             }
+        }
+        for (id, switch, seq, footprint) in table.ended.drain(..).filter(|_| agents.has_any()) {
+            // A new leader has met both its step and its end in the log.
+            if self.changes.get(id).is_none() && agents.may_confirm(switch, view) {
+                self.watch(id, footprint, WatchedChange { switch, seq, placed_us: 0, until_us: u64::MAX });
+            }
+            let Some(change) = self.changes.get_mut(id) else { continue };
+            if change.until_us == u64::MAX {
+                change.until_us = now_us;
+                self.ended.push_back((now_us, id));
+            }
+            self.note_end(id);
         }
         while let Some((ended_us, id)) = self.ended.pop_front_if(|it| it.0 + PATIENCE_US < now_us) {
             self.confirm(id, ended_us);
@@ -159,6 +235,7 @@ impl Overtaking {
         while let Some(old) = self.confirmed.pop_front_if(|it| it.latest_us < oldest_us) {
             self.changes.remove(old.id);
         }
+        self.earlier_until_us.take_if(|it| *it < oldest_us);
     }
 
     /// The same for a new leader's table, and the reports that have waited for it.
@@ -167,8 +244,19 @@ impl Overtaking {
         for &id in &self.unconfirmed {
             self.changes.get_mut(id).expect("it is watched").placed_us = 0;
         }
+        let mut ends = Vec::new();
+        for (position, index, footprint, change) in
+            self.inherited.take().into_iter().flat_map(|it| it.changes)
+        {
+            ends.push((ChangeId { position, index }, change.until_us));
+            self.watch(ChangeId { position, index }, footprint, change);
+        }
+        for (id, until_us) in ends {
+            self.confirm(id, until_us);
+            self.note_end(id);
+        }
         let unmatched = std::mem::take(&mut self.unmatched);
-        for (report, footprint) in std::mem::take(&mut table.timed).into_iter().chain(unmatched) {
+        for (report, footprint) in std::mem::take(&mut table.timed).into_values().chain(unmatched) {
             if report.may_be_installed(table, agents, view) {
                 self.open(report, || footprint, view.now_us);
             }
@@ -184,12 +272,14 @@ impl Overtaking {
         }
     }
 
-    pub fn handle_progress(&mut self, progress: &Progress, installed: Seq) {
-        let heard = self.agents.entry(progress.switch).or_default();
-        let was_busy = std::mem::replace(&mut heard.is_busy, !progress.is_quiet);
-        let before = |lag_us| progress.time_us.saturating_sub(lag_us).max(heard.time_us);
-        let until_us = before(if was_busy || heard.is_busy { BUSY_LAG_US } else { QUIET_LAG_US });
-        heard.time_us = before(if heard.is_busy { BUSY_LAG_US } else { 0 });
+    /// Times that are `near_us` apart may have come in either order.
+    pub fn handle_progress(&mut self, progress: &Progress, installed: Seq, near_us: u64) {
+        // Amid a burst an agent confirms an install only once its reports have been acknowledged.
+        if progress.is_quiet {
+            let heard_us = self.heard_us.entry(progress.switch).or_default();
+            *heard_us = progress.time_us.max(*heard_us);
+        }
+        let until_us = progress.installed_us.unwrap_or(progress.time_us).saturating_sub(near_us);
         let seqs = (progress.switch, Seq(0))..=(progress.switch, installed);
         while let Some((_, &id)) = self.by_seq.range(seqs.clone()).next() {
             self.confirm(id, until_us);
@@ -238,7 +328,7 @@ impl Overtaking {
         for id in changes {
             let change = self.changes.get(*id).filter(|it| report.at_us <= it.1.until_us);
             let Some((_, change)) = change else { continue };
-            let heard_us = self.agents.get(&change.switch).map(|it| it.time_us);
+            let heard_us = self.heard_us.get(&change.switch).copied();
             if !self.unconfirmed.contains(id) || Some(report.at_us) <= heard_us {
                 return Some(true);
             }

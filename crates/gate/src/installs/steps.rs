@@ -3,12 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Change, Footprint, Position, Seq, Step, SwitchId, Target, Targets, UndoNote};
-
-use serde::Deserialize;
+use hopcheck_model::{
+    Change, Footprint, Origin, Position, Seq, Step, SwitchId, Target, Targets, UndoNote,
+};
 
 use super::change::{PendingInstall, Setback, Write, writes_of};
 use super::overlaps::ChangeId;
+use super::state::{Before, Stage, State};
 use super::table::{Clearance, InstallTable};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,14 +31,10 @@ pub fn untimed_inverses(step: &Step) -> impl Iterator<Item = (&Change, Seq)> {
     untimed.filter_map(|it| Some((it, note_of(it)?.undoes)))
 }
 
-/// Whether a proxy has sent it, which reports nothing of a switch while an install of its own may land.
-pub fn is_a_proxys(change: &Change) -> bool {
-    #[derive(Deserialize)]
-    struct Note {
-        proxy: String,
-    }
-    let note = change.meta.as_ref().and_then(|it| serde_json::from_str::<Note>(it.json()).ok());
-    note.is_some_and(|it| matches!(&*it.proxy, "write" | "resync"))
+/// Whether an inverse says that nothing was installed. For a sender to report one, in place of a
+/// confirmation, says so too.
+fn disowns(inverse: &Change) -> bool {
+    inverse.origin != Origin::Undo { is_not_installed: false }
 }
 
 impl InstallTable {
@@ -55,11 +52,12 @@ impl InstallTable {
 
     pub(super) fn may_be_installed(&self, id: ChangeId, inverse: &Change, has_agent: bool) -> bool {
         let undone = &self.get(id).1;
-        // A sender confirms what it has installed, unless it leaves that to an agent. So to undo
-        // its change in time, and in place of that, is its word that the install failed.
-        let is_disowned =
-            undone.has_the_sender_of(inverse) && !has_agent && self.overdue.get(id).is_none();
-        undone.facts.needs_its_inverse() || !undone.facts.was_held_back() && !is_disowned
+        // A sender confirms what it has installed, unless it leaves that to an agent. Once a change that was
+        // clear is overdue, the word may be that of anybody who clears up after its sender.
+        let is_believed =
+            !has_agent && (self.overdue.get(id).is_none() || !undone.state.was_clear());
+        let is_disowned = is_believed && undone.has_the_sender_of(inverse) && disowns(inverse);
+        undone.state.needs_its_inverse() || undone.state.stage != Stage::HeldBack && !is_disowned
     }
 
     pub(super) fn handle_step(
@@ -74,27 +72,47 @@ impl InstallTable {
             let note = note_of(change);
             let footprint = (kind == StepKind::Gated || note.is_some())
                 .then(|| self.footprint_of(change, step, narrowed));
-            let undone = note.and_then(|it| self.id_of(change.switch, it.undoes));
-            let mut follows_a_rollback =
-                undone.is_some_and(|id| self.get(id).1.facts.follows_a_rollback);
+            let mut state = match note {
+                Some(note) => self.state_of_inverse(change, note.undoes),
+                None => State::default(),
+            };
+            state.is_rollback = kind == StepKind::Rollback;
+            state.needs_evidence |= change.will_confirm;
             if let Some((note, footprint)) = note.zip(footprint.as_ref()) {
-                self.undo(change.switch, note, footprint, kind != StepKind::Report);
+                self.undo(change, note, footprint, kind != StepKind::Report);
             }
             if kind == StepKind::Report {
                 self.handle_report(change, note);
             } else if kind == StepKind::Gated {
-                follows_a_rollback |= self.take_over_rollback(change);
+                state.before = self.take_over_rollback(change).unwrap_or(state.before);
             }
             let is_pending =
                 kind == StepKind::Gated || kind == StepKind::Rollback && !change.ops.is_empty();
             if let Some(footprint) = footprint.filter(|_| is_pending) {
                 let id = ChangeId { position, index };
                 self.add_unless_known(id, footprint, change);
-                self.note(id, |it| it.is_rollback = kind == StepKind::Rollback);
-                self.note(id, |it| it.undoes_an_install = it.is_rollback && undone.is_none());
-                self.note(id, |it| it.follows_a_rollback |= follows_a_rollback);
+                if self.overdue.get(id).is_none() {
+                    self.note(id, |it| *it = state);
+                }
             }
         }
+    }
+
+    /// Whoever was to tell of a change's install is to tell of its inverse's, unless that is needless.
+    fn state_of_inverse(&self, inverse: &Change, undoes: Seq) -> State {
+        let (before, needs_evidence) = match self.id_of(inverse.switch, undoes) {
+            Some(id) => {
+                let undone = self.get(id).1.state;
+                let is_owed = undone.needs_evidence && !disowns(inverse);
+                (undone.before_its_inverse(), is_owed || undone.needs_its_inverse())
+            }
+            // The change counted as installed, so one of two words is wrong. Time can't tell which.
+            None if inverse.origin == (Origin::Undo { is_not_installed: true }) => {
+                (Before::Unknown, true)
+            }
+            None => (Before::AsRecorded, false),
+        };
+        State { before, needs_evidence, ..State::default() }
     }
 
     /// For a step from before the checkpoint, which has all that it did to others but for widening them.
@@ -139,7 +157,7 @@ impl InstallTable {
         }
     }
 
-    fn unread_of(&self, switch: SwitchId) -> impl Iterator<Item = ChangeId> {
+    pub(super) fn unread_of(&self, switch: SwitchId) -> impl Iterator<Item = ChangeId> {
         self.unread.range((switch, ChangeId::MIN)..(switch, ChangeId::MAX)).map(|it| it.1)
     }
 
@@ -162,24 +180,23 @@ impl InstallTable {
     }
 
     /// Ends a rollback that nobody waits for, if this change writes all its rules, as one does that is
-    /// gated again. Says whether there was one.
-    fn take_over_rollback(&mut self, change: &Change) -> bool {
-        let Some(id) =
-            writes_of(change).find_map(|it| Some(self.writers_of(it.rule).next_back()?.0))
-        else {
-            return false;
+    /// gated again. Returns what the switch then has for those.
+    fn take_over_rollback(&mut self, change: &Change) -> Option<Before> {
+        let id = writes_of(change).find_map(|it| Some(self.writers_of(it.rule).next_back()?.0))?;
+        let (footprint, last @ PendingInstall { state, .. }) = self.get(id);
+        let before = match state.before {
+            _ if !state.is_rollback || state.stage != Stage::Recorded => return None,
+            // If this change failed too, its inverse could neither go ahead nor be undone.
+            Before::AsRecorded if state.needs_evidence => return None,
+            Before::AsRecorded => Before::Unknown,
+            other => other,
         };
-        let (footprint, last) = self.get(id);
-        let is_covered = last.facts.is_rollback && !last.facts.is_awaited && {
-            let rules = BTreeSet::from_iter(writes_of(change).map(|it| it.rule));
-            last.writes.iter().all(|it| rules.contains(&it.rule))
-        };
-        if is_covered {
-            let setback = Setback::Undone { switch: last.switch, seq: last.seq };
-            self.set_back(id, &footprint.clone(), setback);
-            self.end(id, Clearance::Denied(setback));
-        }
-        is_covered
+        let rules = BTreeSet::from_iter(writes_of(change).map(|it| it.rule));
+        last.writes.iter().all(|it| rules.contains(&it.rule)).then_some(())?;
+        let setback = Setback::Undone { switch: last.switch, seq: last.seq };
+        self.set_back(id, &footprint.clone(), setback);
+        self.end(id, Clearance::Denied(setback));
+        Some(before)
     }
 
     /// Notes whether the record has all of a change's values after a report that writes some.
@@ -187,40 +204,48 @@ impl InstallTable {
         let change = self.changes.get_mut(id).expect("it is pending");
         // A new leader doesn't know which were replaced.
         let were_all =
-            change.facts.is_overwritten && !change.writes.iter().any(|it| it.is_replaced);
+            change.state.stage == Stage::Overwritten && !change.writes.iter().any(|it| it.is_replaced);
         for write in &mut change.writes {
             let is_replaced = values.get(&write.rule).map(|&it| it != write.value);
             write.is_replaced = is_replaced.unwrap_or(write.is_replaced || is_whole || were_all);
         }
         let differs = change.writes.is_empty() || change.writes.iter().any(|it| it.is_replaced);
-        self.note(id, |it| it.is_overwritten = it.was_clear && differs);
+        self.note(id, |it| match it.stage {
+            _ if differs && it.was_clear() => it.stage = Stage::Overwritten,
+            Stage::Overwritten => it.stage = Stage::Reported,
+            _ => {}
+        });
     }
 
-    /// Ends the undone change, and sets back those that counted on it. `inverse` is its inverse's footprint.
+    /// Ends the undone change, and sets back those that counted on it. `footprint` is its inverse's.
     fn undo(
         &mut self,
-        switch: SwitchId,
+        inverse: &Change,
         note: UndoNote,
-        inverse: &Footprint,
+        footprint: &Footprint,
         may_be_installed: bool,
     ) {
+        let switch = inverse.switch;
         let setback = Setback::Undone { switch, seq: note.undoes };
         // These may have the rules that the inverse leaves alone.
         let later = self.of_switch(switch, note.undoes.next().0..=u64::MAX);
-        let heirs = Vec::from_iter(later.take_while(|_| note.overtaken > 0));
-        for &id in heirs.iter().filter(|_| may_be_installed) {
-            self.note(id, |it| it.follows_a_rollback = true);
+        let later = Vec::from_iter(later.take_while(|_| note.overtaken > 0));
+        // The gate's own undo has waited for any that has one, if somebody was to confirm it.
+        let has_waited = matches!(inverse.origin, Origin::Undo { .. });
+        for &id in later.iter().filter(|_| may_be_installed) {
+            if !(has_waited && self.get(id).1.state.needs_evidence) {
+                self.note(id, |it| it.before = Before::Unknown);
+            }
         }
         if let Some(id) = self.id_of(switch, note.undoes) {
-            if may_be_installed && self.get(id).1.facts.was_clear {
+            if may_be_installed && self.get(id).1.state.was_clear() {
                 self.undone_while_clear.insert(switch, note.undoes);
             }
             self.set_back(id, &self.get(id).0.clone(), setback);
             return self.end(id, Clearance::Denied(setback));
         }
         // Its position isn't known, so only its own switch's changes can be told to be earlier.
-        let footprints = heirs.iter().map(|&id| &self.get(id).0);
-        let footprints = footprints.chain([inverse]);
+        let footprints = later.iter().map(|&id| &self.get(id).0).chain([footprint]);
         let routes: Option<Vec<_>> = (footprints.map(|it| match it {
             Footprint::Everything => None,
             Footprint::Routes(routes) => Some(&routes[..]),
@@ -266,7 +291,8 @@ impl InstallTable {
         };
         let values = writes_of(report).take_while(|_| !overwritten.is_empty());
         let values = values.map(|it| (it.rule, it.value)).collect();
-        let is_a_proxys = !overwritten.is_empty() && is_a_proxys(report);
+        // A proxy reports nothing of a switch while an install of its own may land.
+        let is_a_proxys = report.origin == Origin::Proxy;
         for id in overwritten {
             let (footprint, change) = self.get(id);
             let setback = Setback::Overwritten { switch: change.switch, seq: change.seq };
@@ -278,8 +304,8 @@ impl InstallTable {
             }
             if report.may_skip() && !report.is_an_agents_resync() {
                 let is_in_time = self.overdue.get(id).is_none();
-                match self.get(id).1.facts.may_land_unrecorded() && is_in_time && !is_settled {
-                    true => self.note(id, |it| it.is_awaited = false),
+                match self.get(id).1.state.stage == Stage::Overwritten && is_in_time && !is_settled {
+                    true => self.note(id, |it| it.needs_evidence = false),
                     false => self.end(id, Clearance::Denied(setback)),
                 }
             }

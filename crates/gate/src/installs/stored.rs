@@ -4,32 +4,32 @@
 //! altered pages and the [`Checkpoint`] are logged as one entry. A new leader replays the later steps.
 //!
 //! What no step tells can't wait for a checkpoint. That a step is a rollback is logged ahead of it, and
-//! a change's [`Facts`] ahead of any answer, in small pages of their own. Those also say which
+//! a change's [`State`] ahead of any answer, in small pages of their own. Those also say which
 //! change each is, since retention may drop its step.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use hopcheck_model::{Footprint, Position, Seq, Step, SwitchId};
+use hopcheck_model::{Footprint, Name, Position, Seq, Step, SwitchId};
 use hopcheck_order::{Stamp, Timing};
 use serde::{Deserialize, Serialize};
 
-use super::change::{Facts, PendingInstall, Setback};
+use super::change::{PendingInstall, Setback};
+use super::earlier;
 use super::overlaps::ChangeId;
-use super::overtaking::{self, TimedReport};
+use super::overtaking::{self, Undecided, TimedReport};
+use super::state::State;
 use super::steps::StepKind;
 use super::table::InstallTable;
 use crate::blobs::{self, Blob, Blobs};
 use crate::memory::Memory;
 
 const CHECKPOINT: &str = "gate.installs";
-/// It follows the checkpoint, unless a leader of 0.7.0 took that.
-const KEEPS_FACTS: bool = true;
 const PAGES: &str = "gate.installs.";
 const PAGE_POSITIONS: u64 = 4096;
-const FACTS: &str = "gate.install-facts.";
-const FACTS_A_PAGE: u64 = 128;
+const STATES: &str = "gate.install-states.";
+const STATES_A_PAGE: u64 = 128;
 /// An overdue change with more routes is stored as overlapping everything, since its page is often rewritten.
 const MOST_STORED_ROUTES: usize = 32;
 /// The same for one in time, of which there are many more.
@@ -60,58 +60,46 @@ struct StoredInstall {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-struct StoredFacts {
-    position: Position,
-    index: u32,
-    facts: Facts,
-    overdue: Option<(SwitchId, Seq, Footprint)>,
-}
-
-/// The rest of a page of facts. Earlier pages end before it.
-#[derive(Default, Serialize, Deserialize)]
-struct MoreFacts {
-    /// One for each change that isn't overdue.
-    names: Vec<(SwitchId, Seq, Footprint)>,
-    /// Indexes in the page.
-    may_have_been_clear: Vec<usize>,
-}
-
-/// What follows that, in pages that are later still.
-#[derive(Default, Serialize, Deserialize)]
-struct RollbackFacts {
-    /// Indexes in the page.
-    undoes_an_install: Vec<usize>,
+pub struct StoredState {
+    pub position: Position,
+    pub index: u32,
+    pub state: State,
+    pub is_overdue: bool,
+    /// Only one that an earlier release stored can lack it, unless it is overdue.
+    pub name: Option<(SwitchId, Seq, Footprint)>,
 }
 
 /// Where the log differs from the table. The sets name pages.
 #[derive(Debug, Default)]
 pub struct Unstored {
     places: BTreeSet<u64>,
-    new_facts: BTreeSet<ChangeId>,
-    ended_facts: BTreeSet<ChangeId>,
+    new_states: BTreeSet<ChangeId>,
+    ended_states: BTreeSet<ChangeId>,
     /// The positions of those that the next checkpoint makes needless.
     pub rollbacks: Vec<u64>,
-    /// A confirmation has set changes back, which no later leader could tell from the facts alone.
+    /// An earlier release's pages.
+    outdated: Vec<Name>,
+    /// Something has happened that no later leader could tell from the states alone.
     pub is_urgent: bool,
 }
 
 impl Unstored {
     pub fn is_empty(&self) -> bool {
-        self.places.is_empty() && self.ended_facts.is_empty() && self.rollbacks.is_empty()
+        self.places.is_empty() && self.ended_states.is_empty() && self.rollbacks.is_empty()
     }
 
     pub fn note_place(&mut self, id: ChangeId) {
         self.places.insert(id.position.0 / PAGE_POSITIONS);
     }
 
-    pub fn note_facts(&mut self, id: ChangeId) {
-        self.new_facts.insert(facts_page_of(id));
+    pub fn note_state(&mut self, id: ChangeId) {
+        self.new_states.insert(page_of_state(id));
     }
 
-    pub fn note_end(&mut self, id: ChangeId, had_facts: bool) {
+    pub fn note_end(&mut self, id: ChangeId, had_state: bool) {
         self.note_place(id);
-        if had_facts {
-            self.ended_facts.insert(facts_page_of(id));
+        if had_state {
+            self.ended_states.insert(page_of_state(id));
         }
     }
 }
@@ -126,12 +114,13 @@ impl Checkpoint {
         let checkpoint = Self { through, is_incomplete: table.is_incomplete() };
         let unstored = std::mem::take(&mut table.unstored);
         let pages = unstored.places.iter().map(|&number| write_page(table, number));
-        let facts = unstored.new_facts.union(&unstored.ended_facts);
-        let facts = facts.map(|&page| write_facts(table, page));
+        let states = unstored.new_states.union(&unstored.ended_states);
+        let states = states.map(|&page| write_states(table, page));
         let rollbacks =
             unstored.rollbacks.iter().map(|it| (format!("{ROLLBACKS}{it}").into(), None));
-        let own = blobs::write(CHECKPOINT, &(checkpoint, KEEPS_FACTS));
-        let mut blobs = Vec::from_iter(pages.chain(facts).chain(rollbacks).chain([own]));
+        let own = blobs::write(CHECKPOINT, &checkpoint);
+        let mut blobs = Vec::from_iter(pages.chain(states).chain(rollbacks).chain([own]));
+        blobs.extend(unstored.outdated.into_iter().map(|it| (it, None)));
         blobs.extend(take_unlogged(table));
         (checkpoint, blobs)
     }
@@ -141,10 +130,10 @@ pub fn write_rollback(position: Position) -> Blob {
     blobs::write(&format!("{ROLLBACKS}{}", position.0), &())
 }
 
-pub fn take_new_facts(table: &mut InstallTable) -> Vec<Blob> {
-    let pages = std::mem::take(&mut table.unstored.new_facts);
+pub fn take_new_states(table: &mut InstallTable) -> Vec<Blob> {
+    let pages = std::mem::take(&mut table.unstored.new_states);
     let others = take_unlogged(table);
-    pages.into_iter().map(|page| write_facts(table, page)).chain(others).collect()
+    pages.into_iter().map(|page| write_states(table, page)).chain(others).collect()
 }
 
 /// What is kept beside the pages. A new leader would miss it in the steps once those have been rewritten.
@@ -177,42 +166,41 @@ fn write_page(table: &InstallTable, number: u64) -> Blob {
 }
 
 /// The first id of its page. A step's later changes have pages of their own, since they may be very many.
-fn facts_page_of(ChangeId { position, index }: ChangeId) -> ChangeId {
+fn page_of_state(ChangeId { position, index }: ChangeId) -> ChangeId {
     match index {
-        0 => ChangeId::first_at(Position(position.0 - position.0 % FACTS_A_PAGE)),
-        _ => ChangeId { position, index: index - (index - 1) % FACTS_A_PAGE as u32 },
+        0 => ChangeId::first_at(Position(position.0 - position.0 % STATES_A_PAGE)),
+        _ => ChangeId { position, index: index - (index - 1) % STATES_A_PAGE as u32 },
     }
 }
 
-fn write_facts(table: &InstallTable, ChangeId { position, index }: ChangeId) -> Blob {
-    let ids = (0..FACTS_A_PAGE).map(|offset| match index {
+fn write_states(table: &InstallTable, ChangeId { position, index }: ChangeId) -> Blob {
+    let ids = (0..STATES_A_PAGE).map(|offset| match index {
         0 => ChangeId::first_at(Position(position.0 + offset)),
         _ => ChangeId { position, index: index + offset as u32 },
     });
-    let changes = ids.filter_map(|id| Some((id, &table.changes.get(id)?.1)));
-    let changes =
-        changes.filter(|it| it.1.facts != Facts::default() || table.overdue.get(it.0).is_some());
-    let named = |id, most_routes| match table.get(id) {
-        (Footprint::Routes(all), it) if all.len() > most_routes => {
-            (it.switch, it.seq, Footprint::Everything)
-        }
-        (footprint, it) => (it.switch, it.seq, footprint.clone()),
+    let stored = |id: ChangeId| {
+        let (footprint, change) = table.changes.get(id)?;
+        let is_overdue = table.overdue.get(id).is_some();
+        let most_routes = if is_overdue { MOST_STORED_ROUTES } else { MOST_ROUTES_IN_TIME };
+        (is_overdue || change.state != State::default()).then(|| StoredState {
+            position: id.position,
+            index: id.index,
+            state: change.state,
+            is_overdue,
+            name: Some((change.switch, change.seq, shortened(footprint, most_routes))),
+        })
     };
-    let in_time = changes.clone().filter(|it| table.overdue.get(it.0).is_none());
-    let in_time = Vec::from_iter(in_time.map(|it| named(it.0, MOST_ROUTES_IN_TIME)));
-    let all = Vec::from_iter(changes.map(|(id, change)| StoredFacts {
-        position: id.position,
-        index: id.index,
-        facts: change.facts,
-        overdue: table.overdue.get(id).map(|_| named(id, MOST_STORED_ROUTES)),
-    }));
-    let name = format!("{FACTS}{}.{index}", position.0);
-    let indexes =
-        |has: fn(Facts) -> bool| (0..all.len()).filter(|&it| has(all[it].facts)).collect();
-    let more =
-        MoreFacts { names: in_time, may_have_been_clear: indexes(|it| it.may_have_been_clear) };
-    let last = RollbackFacts { undoes_an_install: indexes(|it| it.undoes_an_install) };
-    if all.is_empty() { (name.into(), None) } else { blobs::write(&name, &(all, more, last)) }
+    let all = Vec::from_iter(ids.filter_map(stored));
+    let name = format!("{STATES}{}.{index}", position.0);
+    if all.is_empty() { (name.into(), None) } else { blobs::write(&name, &all) }
+}
+
+/// One that has all the destinations of this one.
+pub fn shortened(footprint: &Footprint, most_routes: usize) -> Footprint {
+    match footprint {
+        Footprint::Routes(all) if all.len() > most_routes => Footprint::Everything,
+        _ => footprint.clone(),
+    }
 }
 
 /// Those whose names are this and a number, by that number.
@@ -226,37 +214,42 @@ pub fn numbered(blobs: &Blobs, prefix: &str) -> BTreeMap<u64, Bytes> {
 pub struct InheritedInstalls {
     checkpoint: Checkpoint,
     pages: BTreeMap<u64, Bytes>,
-    facts: Vec<Bytes>,
-    are_facts_kept: bool,
+    states: Vec<(Name, Bytes)>,
+    /// For [`earlier::read_page`].
+    are_earlier_pages_current: bool,
     /// The steps after the checkpoint that were gated.
     gated_since: BTreeSet<Position>,
     /// Some may be of steps that were never committed.
     rollbacks: BTreeSet<Position>,
     /// The reports through here that overtook an install have been told.
     overtaking_told: Option<Position>,
+    undecided: Option<Undecided>,
     last: Position,
 }
 
 impl InheritedInstalls {
     /// For a log that ends at `last`. `None` if nothing was pending.
     pub(super) fn read(blobs: &Blobs, memory: &Memory, last: Position) -> Option<Self> {
-        let (mut checkpoint, are_facts_kept): (Checkpoint, _) =
+        let (mut checkpoint, are_earlier_pages_current): (Checkpoint, _) =
             blobs::decode_extended(CHECKPOINT, blobs.get(CHECKPOINT)?);
         let (gated_since, are_all) = memory.gated_after(checkpoint.through);
         checkpoint.is_incomplete |= !are_all;
         let [pages, rollbacks] = [PAGES, ROLLBACKS].map(|it| numbered(blobs, it));
-        let facts = Vec::from_iter(
-            blobs.iter().filter(|it| it.0.starts_with(FACTS)).map(|it| it.1.clone()),
-        );
+        let is_of_states = |name: &str| name.starts_with(STATES) || name.starts_with(earlier::FACTS);
+        let states = blobs.iter().filter(|it| is_of_states(it.0));
+        let states = Vec::from_iter(states.map(|(name, page)| (name.clone(), page.clone())));
+        let undecided = Undecided::read(blobs);
         let has_any = checkpoint.is_incomplete
-            || pages.len() + rollbacks.len() + facts.len() + gated_since.len() > 0;
+            || undecided.is_some()
+            || pages.len() + rollbacks.len() + states.len() + gated_since.len() > 0;
         let rollbacks = rollbacks.into_keys().map(Position).collect();
         let overtaking_told = blobs::read(blobs, overtaking::TOLD);
         has_any.then_some(Self {
             checkpoint,
             pages,
-            facts,
-            are_facts_kept,
+            states,
+            are_earlier_pages_current,
+            undecided,
             gated_since,
             rollbacks,
             overtaking_told,
@@ -276,29 +269,26 @@ impl InheritedInstalls {
         let through = self.checkpoint.through;
         let mut in_time = BTreeMap::new();
         let mut named = Vec::new();
-        let pages = self.facts.iter().map(|page| {
-            let (mut all, more, RollbackFacts { undoes_an_install }): (Vec<StoredFacts>, _, _) =
-                blobs::decode_extended_twice(FACTS, page);
-            let MoreFacts { names, may_have_been_clear } = more;
-            for (index, StoredFacts { facts, .. }) in all.iter_mut().enumerate() {
-                facts.may_have_been_clear =
-                    !self.are_facts_kept || may_have_been_clear.contains(&index);
-                facts.undoes_an_install = undoes_an_install.contains(&index);
+        let mut states = Vec::new();
+        for (name, page) in &self.states {
+            if name.starts_with(STATES) {
+                states.append(&mut blobs::decode(STATES, page));
+            } else {
+                states.append(&mut earlier::read_page(page, self.are_earlier_pages_current));
+                table.unstored.outdated.push(name.clone());
+                table.unstored.is_urgent = true;
             }
-            let ids = all.iter().filter(|it| it.overdue.is_none());
-            named.extend(
-                ids.map(|it| ChangeId { position: it.position, index: it.index }).zip(names),
-            );
-            all
-        });
-        for StoredFacts { position, index, facts, overdue } in pages.flatten() {
+        }
+        for StoredState { position, index, state, is_overdue, name } in states {
             let id = ChangeId { position, index };
-            table.unstored.ended_facts.insert(facts_page_of(id));
-            let Some((switch, seq, footprint)) = overdue else {
-                in_time.insert(id, facts);
+            table.unstored.ended_states.insert(page_of_state(id));
+            if !is_overdue {
+                in_time.insert(id, state);
+                named.extend(name.map(|it| (id, it)));
                 continue;
-            };
-            // A leader of 0.7.0 ends a change without touching its facts.
+            }
+            let (switch, seq, footprint) = name.expect("an overdue change is named");
+            // The pages of places say which are still pending.
             if stored.remove(&id).is_some() || position > through {
                 let mut known = None;
                 if table.overdue.len() < MOST_READ {
@@ -310,7 +300,7 @@ impl InheritedInstalls {
                 }
                 table.unread.extend(known.is_none().then_some((switch, id)));
                 let change = known.unwrap_or(PendingInstall::named(switch, seq));
-                table.add_overdue(id, footprint, PendingInstall { facts, ..change });
+                table.add_overdue(id, footprint, PendingInstall { state, ..change });
             }
         }
         let firsts = [
@@ -326,11 +316,11 @@ impl InheritedInstalls {
             for (id, (switch, seq, footprint)) in
                 named.drain(..).filter(|it| it.0.position < position)
             {
-                let facts = in_time[&id];
+                let state = in_time[&id];
                 table.add(
                     id,
                     footprint,
-                    PendingInstall { facts, ..PendingInstall::named(switch, seq) },
+                    PendingInstall { state, ..PendingInstall::named(switch, seq) },
                 );
                 table.unread.extend(table.id_of(switch, seq).map(|id| (switch, id)));
             }
@@ -346,22 +336,22 @@ impl InheritedInstalls {
                 table.handle_step(position, step, None, self.kind_at(position));
             }
             let own = ChangeId::first_at(position)..ChangeId::first_at(position.next());
-            if Some(position) > self.overtaking_told
-                && table.timed.len() < overtaking::MOST_OPEN
-                && stamp.is_some_and(|it| it.timing != Timing::Gated)
-                && let Some(report) = TimedReport::of(position, step)
-            {
-                let footprint = step.footprint();
-                let ahead = table.changes.last_overlapping(&footprint, ChangeId::MIN..own.start);
-                table.timed.extend(ahead.map(|_| (report, footprint)));
-            }
-            in_time.range(own).for_each(|(&id, &facts)| table.note(id, |it| *it = facts));
+            self.note_report(&mut table, (position, step, stamp), |table, _, footprint| {
+                table.changes.last_overlapping(footprint, ChangeId::MIN..own.start).is_some()
+            });
+            in_time.range(own).for_each(|(&id, &state)| table.note(id, |it| *it = state));
         };
         let is_retained = match firsts.into_iter().flatten().min().filter(|&it| it <= self.last) {
             Some(first) => read(first..=self.last, &mut replay)?,
             None => true,
         };
         add_named_before(self.last.next(), &mut table);
+        if let Some(Undecided { first, until_us }) = self.undecided.filter(|it| it.first <= self.last) {
+            // A report that retention has dropped has no place for a notice.
+            read(first..=self.last, &mut |position, step, stamp| {
+                self.note_report(&mut table, (position, step, stamp), |_, at_us, _| at_us <= until_us);
+            })?;
+        }
         for (id, setback) in stored.into_iter().filter_map(|(id, it)| Some((id, it?))) {
             table.deny(id, setback);
         }
@@ -375,6 +365,24 @@ impl InheritedInstalls {
         table.unstored.places.extend(self.pages.keys());
         table.unstored.rollbacks.extend(self.rollbacks.iter().map(|it| it.0));
         Ok(table)
+    }
+
+    /// Keeps a step for [`Overtaking`](overtaking::Overtaking), if it is a report that may have overtaken a change.
+    fn note_report(
+        &self,
+        table: &mut InstallTable,
+        (position, step, stamp): (Position, &Step, Option<Stamp>),
+        is_suspect: impl FnOnce(&InstallTable, u64, &Footprint) -> bool,
+    ) {
+        if Some(position) > self.overtaking_told
+            && table.timed.len() < overtaking::MOST_OPEN
+            && let Some(stamp) = stamp.filter(|it| it.timing != Timing::Gated && !it.unchecked)
+            && let Some(report) = TimedReport::of(position, step, stamp)
+            && let footprint = step.footprint()
+            && is_suspect(table, report.at_us, &footprint)
+        {
+            table.timed.insert(position, (report, footprint));
+        }
     }
 
     fn kind_at(&self, position: Position) -> StepKind {

@@ -1,8 +1,8 @@
 //! The pending changes, and which of them wait for which.
 //!
 //! Nothing is worked out for a change until its sender waits for it. It then waits for one earlier
-//! change at a time, the latest that overlaps it. Time alone ends only a change that nobody has waited
-//! for, and that no agent watches. Any other becomes **overdue**, and nothing that overlaps it is
+//! change at a time, the latest that overlaps it. Time alone ends only a change that nobody is to
+//! confirm, and that no agent watches. Any other becomes **overdue**, and nothing that overlaps it is
 //! clear until it has ended.
 
 use std::cmp::Reverse;
@@ -11,9 +11,10 @@ use std::ops::RangeInclusive;
 
 use hopcheck_model::{Footprint, Name, Position, Seq, SwitchId};
 
-use super::change::{Facts, PendingInstall, Setback, shutting};
+use super::change::{PendingInstall, Setback, shutting};
 use super::overlaps::{ChangeId, OverlapMap};
 use super::overtaking::TimedReport;
+use super::state::{Stage, State};
 use super::stored::Unstored;
 use super::unchecked::UncheckedInverses;
 use super::undone::UndoneWhileClear;
@@ -21,6 +22,9 @@ use super::uninstalled::UninstalledChange;
 
 /// How long a change has to be installed, once nobody waits for it.
 pub const INSTALL_WITHIN_US: u64 = 30_000_000;
+/// A sender that hasn't said that it will confirm has this long for its first wait, beside an agent. One that
+/// is later may be told that its change isn't pending.
+const FIRST_WAIT_WITHIN_US: u64 = 250_000;
 /// The most operations that the pending changes may have in all.
 pub const MOST_OPS: usize = 1_000_000;
 
@@ -45,10 +49,11 @@ pub struct InstallTable {
     pub(super) unstored: Unstored,
     /// The changes that were taken back uninstalled, each after the position of the step that did it.
     pub(super) retractions: VecDeque<(Position, UninstalledChange)>,
-    /// The changes that have come, ended or been widened since this was last emptied.
+    /// The changes that have come or been widened since this was last emptied, and those that have ended.
     pub(super) altered: Vec<ChangeId>,
-    /// The timed reports that a new leader has found behind changes which they overlap.
-    pub(super) timed: Vec<(TimedReport, Footprint)>,
+    pub(super) ended: Vec<(ChangeId, SwitchId, Seq, Footprint)>,
+    /// The reports that a new leader has found behind changes which they may have overtaken.
+    pub(super) timed: BTreeMap<Position, (TimedReport, Footprint)>,
     /// Those whose rules a new leader doesn't know.
     pub(super) unread: BTreeSet<(SwitchId, ChangeId)>,
     /// The pending inverses, by the change that each takes back.
@@ -76,10 +81,6 @@ impl InstallTable {
 
     pub(super) fn get(&self, id: ChangeId) -> &(Footprint, PendingInstall) {
         self.changes.get(id).expect("it is pending")
-    }
-
-    pub(super) fn age_us(&self, change: &PendingInstall) -> u64 {
-        self.now_us - change.since_us
     }
 
     pub(super) fn of_switch(
@@ -134,13 +135,13 @@ impl InstallTable {
         if self.overdue.get(id).is_some() {
             return self.ended_waits.push((id, Clearance::Overdue));
         }
-        self.note(id, |it| it.is_awaited = true);
+        self.note(id, |it| (it.stage, it.needs_evidence) = (it.stage.max(Stage::HeldBack), true));
         let (footprint, change) = self.changes.get(id).expect("it is pending");
         if self.waiting.get(id).is_none() {
             self.waiting.insert(id, footprint.clone(), ());
             match change.setback.as_deref() {
                 Some(&setback) => self.end_wait(id, Clearance::Denied(setback)),
-                None if change.facts.was_clear => self.end_wait(id, Clearance::Clear),
+                None if change.state.was_clear() => self.end_wait(id, Clearance::Clear),
                 None => self.queue(id),
             }
         }
@@ -148,9 +149,9 @@ impl InstallTable {
 
     /// Takes a sender's word that it is installed.
     pub(super) fn confirm(&mut self, id: ChangeId) {
-        let &(ref footprint, PendingInstall { switch, seq, facts, .. }) = self.get(id);
+        let &(ref footprint, PendingInstall { switch, seq, state, .. }) = self.get(id);
         // Those behind it were judged without the values that the switch has now.
-        if facts.may_land_unrecorded() {
+        if state.stage == Stage::Overwritten {
             self.set_back(id, &footprint.clone(), Setback::Overwritten { switch, seq });
             self.unrecorded.push(switch);
             self.unstored.is_urgent = true;
@@ -161,11 +162,11 @@ impl InstallTable {
     /// The same for one that isn't pending. If it has been undone, its inverse must really be installed.
     pub(super) fn confirm_ended(&mut self, switch: SwitchId, seq: Seq) {
         let inverse = self.inverses.get(&(switch, seq)).copied();
-        let may_be_last = inverse.is_none_or(|id| self.get(id).1.facts.was_clear);
+        let may_be_last = inverse.is_none_or(|id| self.get(id).1.state.was_clear());
         if self.undone_while_clear.remove(switch, seq) && may_be_last {
             self.unrecorded.push(switch);
         }
-        inverse.into_iter().for_each(|id| self.note(id, |it| it.is_awaited |= it.is_rollback));
+        inverse.into_iter().for_each(|id| self.note(id, |it| it.needs_evidence |= it.is_rollback));
     }
 
     /// Its sender has yet to be given its verdict, perhaps because of a line that waits for one of the
@@ -178,13 +179,23 @@ impl InstallTable {
     }
 
     /// Takes an agent's word that the record has its router's values in place of those changes'. That
-    /// says nothing of one whose sender may install it yet.
+    /// says nothing of one whose sender may install it yet, even if it has the same values: by then they
+    /// may have been replaced. The agent confirms by itself each install that it sees.
     pub(super) fn confirm_through(&mut self, switch: SwitchId, seq: Seq) {
-        let has_ended =
-            |&id: &_| !self.get(id).1.facts.may_land_unrecorded() || self.overdue.get(id).is_some();
-        for id in Vec::from_iter(self.of_switch(switch, 0..=seq.0).rev().filter(has_ended)) {
-            self.end(id, Clearance::Confirmed);
+        let mut ended = Vec::new();
+        for id in self.of_switch(switch, 0..=seq.0) {
+            let PendingInstall { state, setback, since_us, .. } = &self.get(id).1;
+            let may_wait = state.needs_evidence || self.now_us < since_us + FIRST_WAIT_WITHIN_US;
+            match state.stage {
+                _ if self.overdue.get(id).is_some() => ended.push(id),
+                Stage::Overwritten => {}
+                // The router may have a later change's values only because this one is still to come.
+                Stage::Clear => break,
+                Stage::Recorded | Stage::HeldBack if may_wait && setback.is_none() => break,
+                Stage::Recorded | Stage::HeldBack | Stage::Reported => ended.push(id),
+            }
         }
+        ended.into_iter().rev().for_each(|id| self.end(id, Clearance::Confirmed));
     }
 
     pub(super) fn add(&mut self, id: ChangeId, footprint: Footprint, mut change: PendingInstall) {
@@ -220,15 +231,15 @@ impl InstallTable {
     /// It is pending no longer. `clearance` is for its own sender, if that waits.
     pub(super) fn end(&mut self, id: ChangeId, clearance: Clearance) {
         self.end_wait(id, clearance);
-        let (_, change) = self.changes.remove(id).expect("it is pending");
+        let (footprint, change) = self.changes.remove(id).expect("it is pending");
         let was_overdue = self.overdue.remove(id).is_some();
         self.ops -= change.writes.len().max(1);
         self.ids.remove(&(change.switch, change.seq));
         self.unread.remove(&(change.switch, id));
         change.undoes.into_iter().for_each(|it| _ = self.inverses.remove(&(change.switch, it)));
-        self.altered.push(id);
+        self.ended.push((id, change.switch, change.seq, footprint));
         change.writes.iter().for_each(|it| _ = self.writers.remove(&(it.rule, id)));
-        self.unstored.note_end(id, was_overdue || change.facts != Facts::default());
+        self.unstored.note_end(id, was_overdue || change.state != State::default());
         self.wake_behind(id);
     }
 
@@ -237,25 +248,25 @@ impl InstallTable {
         self.altered.extend(self.changes.widen(id).then_some(id));
         self.waiting.widen(id);
         if self.overdue.widen(id) {
-            self.unstored.note_facts(id);
+            self.unstored.note_state(id);
         }
     }
 
-    pub(super) fn note(&mut self, id: ChangeId, learn: impl FnOnce(&mut Facts)) {
-        let Some(PendingInstall { facts, .. }) = self.changes.get_mut(id) else { return };
-        let before = *facts;
-        learn(facts);
-        if *facts != before {
-            self.unstored.note_facts(id);
+    pub(super) fn note(&mut self, id: ChangeId, learn: impl FnOnce(&mut State)) {
+        let Some(PendingInstall { state, .. }) = self.changes.get_mut(id) else { return };
+        let before = *state;
+        learn(state);
+        if *state != before {
+            self.unstored.note_state(id);
         }
     }
 
     fn expire(&mut self, id: ChangeId, has_agent: bool) {
         self.deny_waiting_behind(id);
         let (footprint, change) = self.changes.get(id).expect("it is pending");
-        if change.facts.needs_evidence() || has_agent {
+        if change.state.needs_evidence || has_agent {
             self.overdue.insert(id, footprint.clone(), ());
-            self.unstored.note_facts(id);
+            self.unstored.note_state(id);
         } else {
             self.end(id, Clearance::Overdue);
         }
@@ -274,11 +285,11 @@ impl InstallTable {
     /// pending change goes ahead, so what is denied and undone sets off no endless chain of undos.
     pub(super) fn set_back(&mut self, id: ChangeId, footprint: &Footprint, setback: Setback) {
         for rollback in self.deny_from(id, footprint, setback).into_iter().filter(|&it| it > id) {
-            let facts = self.get(rollback).1.facts;
-            if !facts.goes_ahead_anyway() {
+            let state = self.get(rollback).1.state;
+            if !state.goes_ahead_anyway() {
                 self.deny(rollback, setback);
                 // Only a sender that waits hears of that.
-                if facts.was_held_back() {
+                if state.stage == Stage::HeldBack {
                     continue;
                 }
             }
@@ -303,7 +314,7 @@ impl InstallTable {
         let later = ChangeId::first_at(first.position)..ChangeId::MAX;
         let overlapping = self.changes.all_overlapping(footprint, later).into_iter();
         let (rollbacks, others): (_, Vec<_>) =
-            overlapping.partition(|&it| self.get(it).1.facts.is_rollback);
+            overlapping.partition(|&it| self.get(it).1.state.is_rollback);
         others.into_iter().for_each(|it| self.deny(it, setback));
         rollbacks
     }
@@ -336,7 +347,7 @@ impl InstallTable {
         } else if let Some(ahead) = self.changes.last_overlapping(footprint, earlier) {
             self.queued.insert((ahead, id));
         } else {
-            self.note(id, |it| it.was_clear = true);
+            self.note(id, |it| it.stage = Stage::Clear);
             self.end_wait(id, Clearance::Clear);
         }
     }

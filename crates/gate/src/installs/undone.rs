@@ -1,6 +1,6 @@
 //! The changes that were rolled back while their senders had leave to install them. One may land after its inverse.
 //!
-//! They are logged no later than the end of their facts, so a new leader finds each in one or the other.
+//! They are logged no later than the end of their states, so a new leader finds each in one or the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 

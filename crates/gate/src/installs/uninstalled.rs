@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hopcheck_model::{Change, Footprint, Position, Step, SwitchId};
-use serde::Deserialize;
+use hopcheck_model::{Change, Footprint, Origin, Position, Step, SwitchId};
 
 use super::Installs;
 use super::change::writes_of;
@@ -81,11 +80,11 @@ impl InstallTable {
         if let Some(note) = note_of(change) {
             let id = self.id_of(change.switch, note.undoes)?;
             // If it is installed after all, its agent will report that.
-            let is_unseen = has_agent && !self.get(id).1.facts.needs_its_inverse();
+            let is_unseen = has_agent && !self.get(id).1.state.needs_its_inverse();
             return (is_unseen || !self.may_be_installed(id, change, false)).then(|| vec![id]);
         }
         let writers = writes_of(change).map(|it| Some(self.writers_of(it.rule).next_back()?.0));
-        let mut all: Vec<_> = is_a_correction(change).then(|| writers.collect::<Option<_>>())??;
+        let mut all: Vec<_> = (change.origin == Origin::Correction).then(|| writers.collect::<Option<_>>())??;
         all.dedup();
         Some(all)
     }
@@ -96,19 +95,9 @@ impl InstallTable {
         has_agent: impl Fn(SwitchId) -> bool,
     ) -> UninstalledChange {
         let (footprint, change) = self.get(id);
-        let is_watched = change.facts.is_awaited || has_agent(change.switch);
+        let is_watched = change.state.needs_evidence || has_agent(change.switch);
         UninstalledChange { position: id.position, footprint: footprint.clone(), is_watched }
     }
-}
-
-/// Whether an agent says that its router has had these values all along.
-fn is_a_correction(change: &Change) -> bool {
-    #[derive(Deserialize)]
-    struct Note {
-        never_installed: bool,
-    }
-    let note = change.meta.as_ref().and_then(|it| serde_json::from_str::<Note>(it.json()).ok());
-    note.is_some_and(|it| it.never_installed)
 }
 
 impl<T> Installs<T> {

@@ -1,6 +1,6 @@
 //! What becomes of gated values.
 
-use hopcheck_model::{Action, Claim, Premise};
+use hopcheck_model::{Action, Claim, Origin, Premise};
 
 use super::*;
 
@@ -36,32 +36,43 @@ fn a_value_that_the_router_has_already_is_never_pending() {
     assert!(scene.settle().is_empty() && scene.reporter.installed() == seq);
 }
 
+/// The cluster holds it for as long as its sender may be installing it.
 #[test]
-fn but_it_is_not_confirmed_while_its_sender_may_be_installing_it() {
+fn but_the_agent_confirms_no_change_that_has_one() {
     for (restarts, rest) in [(false, &[][..]), (true, &[]), (false, &[added(1)])] {
         let mut scene = Scene::new();
         let seq = scene.gate(&[&[added(0)], rest].concat());
-        scene.awaited.push(seq);
         rest.iter().for_each(|it| scene.write(it.clone()));
         restarts.then(|| scene.restart());
         assert!(scene.settle().is_empty() && scene.wait().is_empty());
-        assert!(scene.reporter.installed() < seq && scene.reporter.poll_confirmations().is_empty());
-        scene.awaited.clear();
-        assert!(scene.wait().is_empty() && scene.reporter.installed() == scene.last_seq());
+        assert!(scene.reporter.installed() >= seq && scene.reporter.poll_confirmations().is_empty());
     }
 }
 
 #[test]
-fn nor_if_its_sender_begins_to_wait_only_while_it_is_behind_another() {
+fn nor_one_whose_port_only_loses_its_carrier() {
+    for has_lost_carrier in [false, true] {
+        let mut scene = Scene::new();
+        let seq = scene.gate(&[port(false)]);
+        let (time_us, ops) = (scene.now_us + 1, vec![port(false)]);
+        scene.reporter.handle_observed(Observed { time_us, ops, has_lost_carrier, ..Observed::default() });
+        assert!(scene.settle().is_empty());
+        let confirmed = Vec::from_iter((!has_lost_carrier).then_some(seq));
+        assert_eq!(scene.reporter.poll_confirmations(), confirmed);
+    }
+}
+
+#[test]
+fn an_install_keeps_its_date_however_late_the_cluster_hears_of_it() {
     let mut scene = Scene::new();
-    let [first, second] = [1, 0].map(|it| scene.gate(&[added(it)]));
-    scene.awaited.push(first);
-    scene.wait();
-    scene.awaited.push(second);
+    let seq = scene.gate(&[added(1)]);
+    scene.settle();
     scene.write(added(1));
-    assert!(scene.settle().is_empty() && scene.reporter.installed() == first);
-    scene.awaited.clear();
-    assert!(scene.wait().is_empty() && scene.reporter.installed() == second);
+    let installed_us = scene.now_us;
+    (2..9).for_each(|it| scene.write(added(it)));
+    scene.wait();
+    assert!(scene.reporter.installed() > seq);
+    assert_eq!(scene.reporter.installed_us(), installed_us);
 }
 
 /// The agent reads the inverse before it takes in what the router did.
@@ -160,9 +171,10 @@ fn an_install_that_is_read_late_takes_no_seq_unless_its_pieces_are_for_the_same_
         scene.now_us += 300_000;
         let observed = Observed { time_us: scene.now_us, ops, ..Observed::default() };
         scene.reporter.handle_undated(since_us, observed);
+        let read_us = scene.now_us;
         assert_eq!(scene.settle().len(), reports);
         // It may have been installed just now, so the cluster mustn't date it earlier.
-        assert!(reports > 0 || scene.reporter.installed() < seq);
+        assert!(scene.reporter.installed_us() >= read_us);
         assert!(scene.wait().is_empty() && scene.reporter.installed() >= seq);
     }
 }
@@ -465,6 +477,7 @@ fn only_a_value_that_the_agent_has_watched_throughout_is_said_to_be_never_instal
         scene.wait();
         let meta = scene.log.last().unwrap().meta.clone().unwrap();
         assert_eq!(meta.json().contains("never_installed"), !restarts);
+        assert_eq!(scene.log.last().unwrap().origin == Origin::Correction, !restarts);
     }
 }
 
@@ -489,16 +502,6 @@ fn a_pause_between_the_pieces_of_a_change_is_unchecked_if_they_are_for_the_same_
         scene.write(second);
         assert_eq!(scene.settle(), if has_gap { unchecked().into() } else { Vec::new() });
     }
-}
-
-#[test]
-#[should_panic(expected = "its sender is installing it")]
-fn known_issue_a_first_wait_that_comes_just_after_a_reading_holds_back_a_reasserted_value() {
-    let mut scene = Scene::new();
-    let seq = scene.gate(&[added(0)]);
-    scene.settle();
-    scene.awaited.push(seq);
-    assert!(scene.reporter.installed() < seq, "its sender is installing it");
 }
 
 #[test]
