@@ -123,11 +123,7 @@ impl Call {
         wish.into_iter().for_each(|report| core.handle_beacon_wish(self.id, &report));
         core.handle_installs(self.id, request.installed, InstallStage::Installed);
         core.handle_installs(self.id, request.waits, InstallStage::Waiting);
-        if !request.withheld.is_empty()
-            && self.worker.transport.releases().heard_format() >= Some(hopcheck_net::Format::SECOND)
-        {
-            core.handle_installs(self.id, request.withheld, InstallStage::Withheld);
-        }
+        core.handle_installs(self.id, request.withheld, InstallStage::Withheld);
         if request.sync {
             core.handle_sync(self.id);
         }

@@ -11,7 +11,6 @@ use hopcheck_messages::{TrustOrder, TrustTerm};
 use hopcheck_model::json::Json;
 use hopcheck_model::limits::INTENTS_BYTES;
 use hopcheck_model::{Change, Name, Network, Op, Position, Seq, SwitchId};
-use hopcheck_net::Format;
 use tonic::Status;
 
 use crate::questions::{Broken, Lines, Questions, json, network_line};
@@ -50,10 +49,8 @@ impl Questions {
             [at, None, None] => at.map(TraceOf::Cut),
             [None, number, None] => number.map(TraceOf::TurnedDown),
             [None, None, Some(at)] => Some(match request.late_index {
-                Some(index) if self.format().await >= Format::SECOND => {
-                    TraceOf::NthLateFinding(at, index)
-                }
-                _ => TraceOf::LateFinding(at),
+                Some(index) => TraceOf::NthLateFinding(at, index),
+                None => TraceOf::LateFinding(at),
             }),
             _ => {
                 let problem = "give only one of `position`, `turned_down` and `late_finding`";

@@ -10,7 +10,7 @@ use hopcheck_messages::{
 };
 use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Position};
-use hopcheck_net::{Caller, Format, LinkError, Retention, Transport, unix_s};
+use hopcheck_net::{Caller, LinkError, Retention, unix_s};
 use hopcheck_uplink::{BEAT, Directory, Exchange, Lineage};
 use hyper::header::HeaderValue;
 use serde::Serialize;
@@ -72,7 +72,6 @@ impl Replies {
 #[derive(Clone)]
 pub(crate) struct Questions {
     directory: Directory,
-    transport: Transport,
     /// Has threads to spare, so that a long reply delays no worker.
     runtime: Handle,
     caller: Option<Arc<Caller>>,
@@ -104,10 +103,9 @@ impl Peer {
 }
 
 impl Questions {
-    pub fn new(directory: Directory, transport: Transport, retention: Retention) -> Self {
+    pub fn new(directory: Directory, retention: Retention) -> Self {
         Self {
             directory,
-            transport,
             runtime: Handle::current(),
             caller: None,
             log: None,
@@ -128,27 +126,10 @@ impl Questions {
         }
     }
 
-    /// With its terms, if every leader can be told them.
-    pub async fn undo_request(&self, undo: Undo, is_not_installed: bool) -> Request {
+    pub fn undo_request(&self, undo: Undo, is_not_installed: bool) -> Request {
         let may_expect_anything =
             self.caller.as_ref().is_none_or(|it| it.access.may_expect_anything());
-        match self.format().await >= Format::SECOND {
-            true => Request::UndoOnTerms(
-                undo,
-                UndoTerms { may_expect_anything, is_not_installed, is_presumed: false },
-            ),
-            false => Request::Undo(undo),
-        }
-    }
-
-    /// The cluster's, once a node has told of it.
-    pub async fn format(&self) -> Format {
-        loop {
-            match self.transport.releases().heard_format() {
-                Some(format) => return format,
-                None => tokio::time::sleep(BEAT).await,
-            }
-        }
+        Request::Undo(undo, UndoTerms { may_expect_anything, is_not_installed, is_presumed: false })
     }
 
     pub fn sender(&self) -> Option<hopcheck_model::Name> {

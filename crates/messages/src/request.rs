@@ -63,13 +63,9 @@ pub enum Request {
     },
     Inquire(super::Inquiry),
     /// Is answered like [`Request::Edit`].
-    Undo(Undo),
+    Undo(Undo, UndoTerms),
     /// Has the cluster use at least this format, if every node knows it.
     RaiseFormat(u32),
-    /// An undo whose sender may declare no blanket local prefixes. It needs the second format.
-    NarrowUndo(Undo),
-    /// It needs the second format too. The other two say that the change wasn't installed.
-    UndoOnTerms(Undo, UndoTerms),
 }
 
 impl Request {
@@ -78,12 +74,7 @@ impl Request {
         use super::Inquiry::{Alerts, Declare, Trust, Waivers};
         match self {
             Self::Edit(file) => file.mode != Some(GateMode::DryRun),
-            Self::Load { .. }
-            | Self::Retire { .. }
-            | Self::Undo(_)
-            | Self::NarrowUndo(_)
-            | Self::UndoOnTerms(..)
-            | Self::RaiseFormat(_) => true,
+            Self::Load { .. } | Self::Retire { .. } | Self::Undo(..) | Self::RaiseFormat(_) => true,
             Self::Inquire(it) => {
                 matches!(it, Declare { .. } | Waivers(Some(_)) | Alerts(Some(_)) | Trust(_))
             }
@@ -169,7 +160,7 @@ pub enum Reply {
     Lines(Vec<String>),
     /// Comes ahead of the verdict of a gated edit that is sent again, and is that verdict's `detail`.
     Undone(String),
-    /// From format 2, this comes ahead of [`Reply::Changes`]: the switch's pending changes, if any, whose
+    /// This comes ahead of [`Reply::Changes`]: the switch's pending changes, if any, whose
     /// senders have waited for them and still have time.
     Awaited(Vec<Seq>),
     /// Likewise, its pending inverses.

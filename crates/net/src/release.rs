@@ -17,8 +17,6 @@ pub struct Format(pub u32);
 impl Format {
     /// The oldest that this build can send and store. It opens the folders of any earlier release.
     pub const OLDEST: Self = Self(3);
-    /// The first that 0.7.0 doesn't know.
-    pub const SECOND: Self = Self(2);
     pub const NEWEST: Self = Self(3);
 }
 
@@ -43,7 +41,6 @@ pub struct Releases(Arc<Mutex<Known>>);
 
 struct Known {
     own: Release,
-    has_heard: bool,
     /// A peer's links keep its entry alive.
     peers: BTreeMap<String, Weak<Release>>,
 }
@@ -66,7 +63,7 @@ impl Default for Releases {
     fn default() -> Self {
         let version = env!("CARGO_PKG_VERSION").into();
         let own = Release { version, oldest: Format::OLDEST, newest: Format::NEWEST };
-        Self(Arc::new(Known { own, has_heard: false, peers: BTreeMap::new() }.into()))
+        Self(Arc::new(Known { own, peers: BTreeMap::new() }.into()))
     }
 }
 
@@ -80,15 +77,8 @@ impl Releases {
         self.0.lock().own.oldest
     }
 
-    /// The same, once this node has been told of any.
-    pub fn heard_format(&self) -> Option<Format> {
-        let state = self.0.lock();
-        state.has_heard.then_some(state.own.oldest)
-    }
-
     pub fn set_format(&self, logged: Format) {
-        let mut state = self.0.lock();
-        (state.own.oldest, state.has_heard) = (logged.clamp(Format::OLDEST, Format::NEWEST), true);
+        self.0.lock().own.oldest = logged.clamp(Format::OLDEST, Format::NEWEST);
     }
 
     /// `None` unless a link to it is open.

@@ -1,7 +1,7 @@
 //! What the refusal of a line is remembered under, so that its copies are refused too, and no other line.
 //!
-//! Gateways number a line by its client's `sending` and its id. From the second format on, its switch and
-//! `seq` count too. A copy may come on the other side of that change, so both numbers are always heeded.
+//! Gateways number a line by its client's `sending` and its id, and the leader adds its switch and `seq`.
+//! Logs of format 1 hold refusals under the gateway's number alone, so that one is looked up too.
 
 use hopcheck_model::{Change, Network, Outline, Seq, SwitchId};
 
@@ -41,7 +41,7 @@ impl Leader {
     pub(super) fn known_as(&self, [given, own]: Numbers) -> Sending {
         let refused =
             [given, own].into_iter().find(|it| self.gating.gate.memory.refusal(*it).is_some());
-        refused.unwrap_or(if self.tells_lines_apart { own } else { given })
+        refused.unwrap_or(own)
     }
 
     /// Encoded reports are left as they are, until each is taken.

@@ -2,7 +2,6 @@
 //! late a copy comes.
 
 use hopcheck_cluster::message::{Answer, Refused, RefusedReport, Submission, ToLeader};
-use hopcheck_ledger::Format;
 use hopcheck_model::{Change, Op, Outcome, Seq, SwitchId, Verdict, VrfId};
 
 use crate::gate_queue::{empty, ring_world, route, run_with_stall};
@@ -251,32 +250,25 @@ fn progress_that_counts_a_refused_report_confirms_no_suspicion() {
 }
 
 #[test]
-fn a_refusal_holds_for_a_copy_whichever_format_each_leader_has_heard_of() {
-    let formats = [Format::OLDEST, Format::SECOND];
-    for (first, later) in formats.into_iter().flat_map(|first| formats.map(|it| (first, it))) {
-        let send = |world: &mut World, change: Change| {
-            let ticket = world.sent.len();
-            world.sent.push((change.clone(), Vec::new()));
-            let line = Submission::from_iter([((ticket as u64, 77), change)]);
-            world.leader.handle_gateway(GATEWAY, ToLeader::Submit(line));
-            world.verdict(ticket).result
-        };
-        let mut world = ring_world();
-        world.leader.handle_format(first);
-        // As by a gateway that hadn't heard of the switch yet.
-        let (ticket, line) = (world.sent.len(), route(1, 1, "10.0.8.1", "host"));
-        let verdict = Verdict::refused(Some("s1".into()), Some(Seq(1)), "no such switch").into();
-        let (reports, sending) = (Vec::new(), Some(77));
-        let refused = Refused { ticket: ticket as u64, reports, sending, attempt: None, verdict };
-        world.sent.push((line.clone(), Vec::new()));
-        world.leader.handle_gateway(GATEWAY, ToLeader::Refuse(vec![refused]));
-        assert_eq!(world.verdict(ticket).result, Outcome::Refused);
+fn a_refusal_holds_for_a_copy_under_the_next_leader_and_for_no_other_line() {
+    let send = |world: &mut World, change: Change| {
+        let ticket = world.sent.len();
+        world.sent.push((change.clone(), Vec::new()));
+        let line = Submission::from_iter([((ticket as u64, 77), change)]);
+        world.leader.handle_gateway(GATEWAY, ToLeader::Submit(line));
+        world.verdict(ticket).result
+    };
+    let mut world = ring_world();
+    // As by a gateway that hadn't heard of the switch yet.
+    let (ticket, line) = (world.sent.len(), route(1, 1, "10.0.8.1", "host"));
+    let verdict = Verdict::refused(Some("s1".into()), Some(Seq(1)), "no such switch").into();
+    let (reports, sending) = (Vec::new(), Some(77));
+    let refused = Refused { ticket: ticket as u64, reports, sending, attempt: None, verdict };
+    world.sent.push((line.clone(), Vec::new()));
+    world.leader.handle_gateway(GATEWAY, ToLeader::Refuse(vec![refused]));
+    assert_eq!(world.verdict(ticket).result, Outcome::Refused);
 
-        world.replace_leader();
-        world.leader.handle_format(later);
-        assert_eq!(send(&mut world, line), Outcome::Refused, "{first} and then {later}");
-        if first == Format::SECOND {
-            assert_eq!(send(&mut world, empty(2, 1, &[])), Outcome::Safe);
-        }
-    }
+    world.replace_leader();
+    assert_eq!(send(&mut world, line), Outcome::Refused);
+    assert_eq!(send(&mut world, empty(2, 1, &[])), Outcome::Safe);
 }

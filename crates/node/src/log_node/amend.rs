@@ -4,7 +4,6 @@ use hopcheck_cluster::message::{EditFile, Reply, Undo, UndoTerms};
 use hopcheck_cluster::{EditOutcome, Leader, Order, Taken, changes_of, claim_at, reads};
 use hopcheck_ledger::Ledger;
 use hopcheck_model::{Change, Seq, SwitchId};
-use hopcheck_net::Format;
 
 use super::requests::{Serving, Stop};
 use super::watch;
@@ -71,7 +70,7 @@ pub async fn changes(
     {
         claim = serving.read(move |ledger| claim_at(ledger, switch, seq)).await?;
     }
-    if after.is_some() && serving.node.transport.releases().format() >= Format::SECOND {
+    if after.is_some() {
         let ops = changes.iter().flatten().flat_map(|it| &it.ops);
         let routes: std::sync::Arc<[_]> = ops.filter_map(|op| Some(op.route()?.1)).collect();
         let (awaited, rollbacks, (mut is_rewritten_into, may_be)) = (serving.leadership)

@@ -11,7 +11,6 @@ use futures::{FutureExt, StreamExt};
 use hopcheck_cluster::message::{BlindSpot, WebhookStatus};
 use hopcheck_faults::{Listed, Outbox, Situation, is_alertmanager};
 use hopcheck_model::Position;
-use hopcheck_net::Format;
 use tokio::time::{Instant, sleep};
 
 use super::{ByUrl, DRILL, OUTBOX_BLOB, settings, stored_outbox, web};
@@ -124,10 +123,7 @@ impl Sender {
             self.outbox.handle_generation(lineage.generation, kept_through);
         }
         self.outbox.handle_settings(&urls, now_ms);
-        // A leader of 0.7.0 would leave that label out of the alerts' ends.
-        if serving.node.ledger.head().format() >= Format::SECOND {
-            self.outbox.name_cluster(&serving.node.config.cluster);
-        }
+        self.outbox.name_cluster(&serving.node.config.cluster);
 
         let Desk { tracking, pager, delivery, .. } = &*serving.leadership.desk;
         if let Some(paging) = pager.latest().filter(|_| !urls.is_empty()) {

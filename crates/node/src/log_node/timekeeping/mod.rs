@@ -5,7 +5,7 @@ pub mod file;
 use std::time::Duration;
 
 use hopcheck_log::{Deposed, LeaderState, Log};
-use hopcheck_net::{Node, Transport};
+use hopcheck_net::Node;
 use hopcheck_order::HandedTime;
 use hopcheck_uplink::{BEAT, Timekeeper, ToldTime};
 use tokio::time::{Instant, sleep};
@@ -40,17 +40,11 @@ pub fn followed(node: &LogNode) -> Option<Node> {
     }
 }
 
-pub async fn follow(
-    keeper: Timekeeper,
-    leadership: Leadership,
-    log: Log,
-    transport: Transport,
-) -> Result<(), Deposed> {
+pub async fn follow(keeper: Timekeeper, leadership: Leadership, log: Log) -> Result<(), Deposed> {
     let mut right_at = Instant::now();
     while right_at.elapsed() < HANDOVER_DELAY {
-        let (ahead_us, format) = (keeper.nodes_ahead_us(), transport.releases().format());
+        let ahead_us = keeper.nodes_ahead_us();
         let time = leadership.call(move |leader| {
-            leader.handle_format(format);
             leader.handle_nodes_time(ahead_us);
             leader.handed_time()
         });
