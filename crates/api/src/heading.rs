@@ -8,6 +8,8 @@ pub struct Heading {
     pub switch: Option<Name>,
     pub seq: Option<Seq>,
     pub time_us: Option<i64>,
+    #[serde(default)]
+    pub span_us: u32,
     pub at_us: Option<u64>,
     meta: Option<Meta>,
 }

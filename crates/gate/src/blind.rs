@@ -342,7 +342,8 @@ impl BlindSpots {
         let stale =
             sequencer.stale().chain(sequencer.removed_sources()).map(|(switch, known_us)| {
                 let since_us = sequencer.stale_since_us(switch).unwrap_or(sequencer.reached_us());
-                (switch, Spot { known_us, ..Spot::new(BlindCause::Stale, since_us) })
+                let keeps_its_lag = sequencer.keeps_its_lag(switch);
+                (switch, Spot { known_us, keeps_its_lag, ..Spot::new(BlindCause::Stale, since_us) })
             });
         let mut all: BTreeMap<_, _> = stale.collect();
         all.extend(self.agents.lacking(sequencer, network));

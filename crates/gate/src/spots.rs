@@ -55,6 +55,8 @@ pub(crate) struct Spot {
     pub(crate) known_us: u64,
     /// An agent's report has met a gated change, and is about to be sent again.
     pub(crate) is_mending: bool,
+    /// It is only stale, and by no more than its source means to be.
+    pub(crate) keeps_its_lag: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -85,7 +87,7 @@ impl Foreseen {
 
 impl Spot {
     pub(crate) fn new(cause: BlindCause, since_us: u64) -> Self {
-        Self { cause, seq: None, since_us, known_us: 0, is_mending: false }
+        Self { cause, seq: None, since_us, known_us: 0, is_mending: false, keeps_its_lag: false }
     }
 
     fn is_awaited(&self, asked: Moment, now_us: u64) -> bool {
@@ -154,7 +156,7 @@ impl Spots {
             why: spot.why(),
             cause: spot.cause,
             since_us: spot.since_us,
-            known_us: Some(spot.known_us).filter(|&it| it > 0),
+            keeps_its_lag: spot.keeps_its_lag,
         })
     }
 

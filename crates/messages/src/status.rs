@@ -225,9 +225,9 @@ pub struct BlindSpot {
     pub cause: BlindCause,
     /// In Unix time.
     pub since_us: u64,
-    /// Up to when its source has reported, if it has. Only the leader's own alerts get this.
+    /// It is only stale, and by no more than its source means to be. Only the leader's own alerts get this.
     #[serde(skip)]
-    pub known_us: Option<u64>,
+    pub keeps_its_lag: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_json::value::RawValue;
 use std::sync::Arc;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Change {
     pub switch: SwitchId,
     /// 0 in a base.
@@ -15,19 +15,25 @@ pub struct Change {
     pub after: Vec<(SwitchId, Seq)>,
     /// When the switch installed it, by its own clock.
     pub time_us: Option<i64>,
+    /// It may have been installed up to so long before that, since its source wasn't looking.
+    pub span_us: u32,
     pub resync: bool,
     pub expect: Vec<Expect>,
     pub meta: Option<Meta>,
     /// In a trace, when to send it.
     pub at_us: Option<u64>,
     /// The name in the credential that sent it. Messages and the log carry it beside the change.
-    #[serde(skip)]
     pub sender: Option<Name>,
 }
 
 impl Change {
     pub fn new(switch: SwitchId, seq: Seq, ops: Vec<Op>) -> Change {
         Change { switch, seq, ops, ..Change::default() }
+    }
+
+    /// The earliest time at which it may have been installed.
+    pub fn earliest_us(&self) -> Option<i64> {
+        self.time_us.map(|it| it.saturating_sub(self.span_us.into()))
     }
 
     /// Whether it may skip sequence numbers.

@@ -23,13 +23,15 @@ pub struct Progress {
     pub is_quiet: bool,
     /// The source measures its clock's offset from the cluster's.
     pub is_measured: bool,
+    /// The source stays up to this far behind on purpose.
+    pub lag_ms: u32,
 }
 
 impl Progress {
     /// A report that says nothing else.
     pub fn new(switch: SwitchId, time_us: u64, last_seq: Seq) -> Self {
-        let (sign_off, installed, is_quiet, is_measured) = Default::default();
-        Self { switch, time_us, last_seq, sign_off, installed, is_quiet, is_measured }
+        let (sign_off, installed, is_quiet, is_measured, lag_ms) = Default::default();
+        Self { switch, time_us, last_seq, sign_off, installed, is_quiet, is_measured, lag_ms }
     }
 
     /// The sign-off that stands for the end of a stream of timed changes with no progress reports.

@@ -199,11 +199,12 @@ impl Cluster {
                 ticks.tick().await;
                 let Some(clock) = *self.clock.lock() else { continue };
                 for record in records {
-                    if let Some(Progress { at, before_us, seq }) = record.poll_progress() {
+                    if let Some(Progress { at, before_us, seq, lag }) = record.poll_progress() {
                         let time_us =
                             clock.time_us(at).min(before_us.map_or(i64::MAX, |it| it - 1));
+                        let lag_ms = lag.as_millis().try_into().unwrap_or(u32::MAX);
                         let mark = Mark::new(record.switch.clone(), time_us, seq);
-                        self.reports.mark(Mark { is_measured: true, ..mark });
+                        self.reports.mark(Mark { is_measured: true, lag_ms, ..mark });
                     }
                 }
             }

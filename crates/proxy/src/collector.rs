@@ -58,6 +58,8 @@ struct Told {
 impl Collector {
     pub async fn follow(self) {
         let (record, mut is_afresh) = (&self.record, false);
+        // The delay itself, half as much between probes, and as much again after a late notification.
+        record.declare_lag(2 * self.config.gnmi_delay() + LOOK_EVERY);
         loop {
             drop(record.settle().await);
             record.set_horizon(Instant::now() - self.config.gnmi_delay(), None);

@@ -75,6 +75,8 @@ struct State {
     doubts_read: u64,
     /// For a switch that tells of its changes after the event: up to when it has.
     horizon: Option<Instant>,
+    /// How far behind the present that stays, when all is well.
+    lag: Duration,
     /// The timestamp of the earliest that it has told of, and that has yet to be reported.
     unreported_us: Option<i64>,
     /// The faults that unreported writes were meant to make. The resync that has those writes names them.
@@ -93,6 +95,8 @@ pub struct Progress {
     pub at: Instant,
     pub before_us: Option<i64>,
     pub seq: Seq,
+    /// How far behind the present that moment stays, when all is well.
+    pub lag: Duration,
 }
 
 /// While this lives, the switch's tables may change ahead of the record.
@@ -164,7 +168,7 @@ impl State {
             (self.complete_at, self.has_missed) = (Some(now), false);
             let horizon = self.horizon.filter(|_| self.unmodelled.is_none());
             let (at, before_us) = (horizon.unwrap_or(now), horizon.and(self.unreported_us));
-            self.progress = Some(Progress { at, before_us, seq: self.last_seq });
+            self.progress = Some(Progress { at, before_us, seq: self.last_seq, lag: self.lag });
         }
     }
 
@@ -306,6 +310,10 @@ impl Record {
     pub fn report_at(self: &Arc<Self>, time_us: i64, network: &Network, ops: &[Op]) {
         let line = Line { time_us: Some(time_us), ..self.line(network, ops, Note::Proxy("gNMI")) };
         self.update(|it| self.send_report(it, line));
+    }
+
+    pub fn declare_lag(&self, lag: Duration) {
+        self.state.lock().lag = lag;
     }
 
     pub fn set_horizon(&self, told_until: Instant, unreported_us: Option<i64>) {

@@ -163,6 +163,8 @@ class Change(TypedDict):
     ops: list[Op]
     after: NotRequired[dict[str, int]]
     time_us: NotRequired[int]
+    span_us: NotRequired[int]
+    """It may have been installed up to so long before `time_us`."""
     resync: NotRequired[bool]
     expect: NotRequired[list[Expect]]
     meta: NotRequired[Any]

@@ -58,7 +58,7 @@ pub(super) struct TraceLine {
     pub switch: usize,
     pub seq: Seq,
     pub at_us: u64,
-    /// This line's `time_us`. After [`Trace::seal`], the earliest of its switch's later lines.
+    /// This line's `time_us`, less its `span_us`. After [`Trace::seal`], the earliest of its switch's later lines.
     pub time_us: i64,
 }
 
@@ -83,7 +83,8 @@ impl Trace {
 
     /// Adds a line, whose answer will carry `id`.
     pub fn push(&mut self, id: u64, text: Bytes) -> Result<(), NoTime> {
-        let Heading { switch, seq, time_us, at_us, .. } = Heading::of(&text);
+        let Heading { switch, seq, time_us, span_us, at_us, .. } = Heading::of(&text);
+        let time_us = time_us.map(|it| it.saturating_sub(span_us.into()));
         let at_us = match at_us {
             None if switch.is_some() => return Err(NoTime),
             at_us => at_us.filter(|&it| it <= limits::COUNTER).unwrap_or(self.end_us),

@@ -46,7 +46,7 @@ impl Beacon {
 
     /// Sends the report if it can, and says whether that is enough.
     pub fn carry(&mut self, mark: &Mark) -> bool {
-        if mark.sign_off || *mark.switch != *self.told.switch {
+        if mark.sign_off || mark.lag_ms > 0 || *mark.switch != *self.told.switch {
             return false;
         }
         let datagram = Datagram::new(self.told.id, &mark.into(), &self.key);

@@ -35,21 +35,24 @@ pub struct Mark {
     pub is_quiet: bool,
     /// The source measures its clock's offset from the cluster's, and corrects its times by that.
     pub is_measured: bool,
+    /// The source stays up to this far behind on purpose.
+    pub lag_ms: u32,
 }
 
 impl Mark {
     /// A report that says nothing else.
     pub fn new(switch: Name, time_us: i64, seq: Seq) -> Self {
-        let (sign_off, installed, is_quiet, is_measured) = Default::default();
-        Self { switch, time_us, seq, sign_off, installed, is_quiet, is_measured }
+        let (sign_off, installed, is_quiet, is_measured, lag_ms) = Default::default();
+        Self { switch, time_us, seq, sign_off, installed, is_quiet, is_measured, lag_ms }
     }
 }
 
 impl From<&Mark> for Progress {
     fn from(mark: &Mark) -> Self {
-        let &Mark { ref switch, time_us, seq, sign_off, installed, is_quiet, is_measured } = mark;
+        let &Mark { ref switch, time_us, seq, sign_off, installed, is_quiet, is_measured, lag_ms } =
+            mark;
         let (switch, seq, installed) = (switch.to_string(), seq.0, installed.map(|it| it.0));
-        Self { switch, time_us, seq, sign_off, installed, is_quiet, is_measured }
+        Self { switch, time_us, seq, sign_off, installed, is_quiet, is_measured, lag_ms }
     }
 }
 

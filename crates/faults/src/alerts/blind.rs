@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_cluster::message::{BlindCause, BlindSpot};
+use hopcheck_cluster::message::BlindSpot;
 use hopcheck_model::Name;
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +15,6 @@ use super::{Alert, Situation};
 const STORED_AFTER_MS: u64 = 1500;
 /// A new leader takes a moment to miss a switch.
 const SETTLING_MS: u64 = 3000;
-/// A source that goes on reporting only lags, up to this. The proxy's may do so by 65 s.
-const MOST_LAG_MS: u64 = 70_000;
 const SHOWN_SUSPECTS: usize = 8;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,9 +22,6 @@ pub(super) struct Sightings {
     lasting: BTreeMap<Name, u64>,
     #[serde(skip)]
     brief: BTreeMap<Name, u64>,
-    /// Up to when each stale switch was known at the last update.
-    #[serde(skip)]
-    known_us: BTreeMap<Name, u64>,
 }
 
 impl Sightings {
@@ -46,16 +41,8 @@ impl Sightings {
         led_ms: u64,
     ) -> Vec<Alert> {
         let now_ms = situation.now_ms;
-        let mut spots: BTreeMap<&str, &BlindSpot> =
-            situation.blind_spots.iter().map(|it| (it.switch.as_str(), it)).collect();
-        let stale = spots.values().filter(|it| it.cause == BlindCause::Stale);
-        let known_us = stale.filter_map(|it| Some((it.switch.clone(), it.known_us?))).collect();
-        for (switch, old_us) in std::mem::replace(&mut self.known_us, known_us) {
-            let has_moved_on = |&it: &u64| it > old_us && now_ms <= it / 1000 + MOST_LAG_MS;
-            if self.known_us.get(&switch).is_some_and(has_moved_on) {
-                spots.remove(switch.as_str());
-            }
-        }
+        let spots = situation.blind_spots.iter().filter(|it| !it.keeps_its_lag);
+        let spots: BTreeMap<&str, &BlindSpot> = spots.map(|it| (it.switch.as_str(), it)).collect();
         let is_settling = now_ms < led_ms + SETTLING_MS;
         self.lasting.retain(|switch, _| is_settling || spots.contains_key(switch.as_str()));
         self.brief.retain(|switch, _| spots.contains_key(switch.as_str()));

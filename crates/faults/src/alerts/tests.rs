@@ -222,7 +222,7 @@ fn unsynced(switch: &str) -> BlindSpot {
         why: String::new(),
         cause: BlindCause::Restored,
         since_us: 0,
-        known_us: None,
+        keeps_its_lag: false,
     }
 }
 
@@ -309,18 +309,16 @@ fn no_outage_takes_the_labels_of_another_that_still_fires() {
 }
 
 #[test]
-fn a_source_that_only_lags_is_no_blind_spot_until_it_stops_or_falls_far_behind() {
-    for (lag_ms, stop_ms, pages) in
-        [(1500, u64::MAX, false), (1500, 110_000, true), (90_000, u64::MAX, true)]
-    {
+fn a_stale_switch_pages_once_it_stays_further_behind_than_its_source_means_to() {
+    for (kept_until_ms, pages) in [(u64::MAX, false), (110_000, true), (0, true)] {
         let mut outbox = Outbox::default();
         outbox.handle_settings(&["w".into()], 0);
         for now_ms in (100_000..130_000).step_by(500) {
-            let known_us = Some((stop_ms.min(now_ms / 1000 * 1000) - lag_ms) * 1000);
-            let spot = BlindSpot { cause: BlindCause::Stale, known_us, ..unsynced("s0") };
+            let keeps_its_lag = now_ms < kept_until_ms;
+            let spot = BlindSpot { cause: BlindCause::Stale, keeps_its_lag, ..unsynced("s0") };
             update(&mut outbox, &Paging::default(), None, &[spot], now_ms);
         }
-        assert_eq!(!paged(&mut outbox).is_empty(), pages, "{lag_ms} {stop_ms}");
+        assert_eq!(!paged(&mut outbox).is_empty(), pages, "{kept_until_ms}");
     }
 }
 

@@ -128,6 +128,8 @@ struct Report {
     is_quiet: bool,
     #[serde(default)]
     is_measured: bool,
+    #[serde(default)]
+    lag_ms: u32,
 }
 
 /// Answers once the leader has the reports, so that changes sent after that come after them.
@@ -139,7 +141,7 @@ pub(super) async fn progress(
 ) -> Answer {
     let mut progress = Vec::new();
     for Change { id, json } in read(body, &peer).await? {
-        let Report { switch, time_us, seq, sign_off, installed, is_quiet, is_measured } =
+        let Report { switch, time_us, seq, sign_off, installed, is_quiet, is_measured, lag_ms } =
             serde_json::from_slice(&json)
                 .map_err(|error| Status::invalid_argument(format!("line {id}: {error}")))?;
         if time_us <= 0 {
@@ -154,6 +156,7 @@ pub(super) async fn progress(
             installed,
             is_quiet,
             is_measured,
+            lag_ms,
         });
     }
     let names: Vec<String> = progress.iter().map(|it| it.switch.clone()).collect();

@@ -91,6 +91,7 @@ object!(Change, |network, change, map| {
     optional(&mut map, "seq", Some(change.seq).filter(|&seq| seq != Seq(0)))?;
     optional(&mut map, "at_us", change.at_us)?;
     optional(&mut map, "time_us", change.time_us)?;
+    optional(&mut map, "span_us", Some(change.span_us).filter(|&it| it > 0))?;
     let after = || change.after.iter().map(|(switch, seq)| (network.switch_name(*switch), seq));
     optional(&mut map, "after", (!change.after.is_empty()).then_some(Entries(after)))?;
     optional(&mut map, "resync", change.resync.then_some(true))?;

@@ -53,7 +53,7 @@ fn a_suspected_loop_pages_once_the_switches_on_it_are_known_past_its_beginning()
         why: String::new(),
         cause: BlindCause::Stale,
         since_us,
-        known_us: None,
+        keeps_its_lag: false,
     };
     scene.leader.blind = vec![stale("leaf2"), stale("spine2")];
     place(
