@@ -4,12 +4,13 @@ use ring::hmac;
 
 use crate::Progress;
 
-/// What is signed of a report that has only a time and a `seq`, and of any other.
+/// What is signed of a report that has only a time and a `seq`, of one with `installed_us`, and of any other.
 const SHORT_BYTES: usize = 24;
+const DATED_BYTES: usize = 48;
 const LONG_BYTES: usize = 40;
 const TAG_BYTES: usize = 16;
 /// The most that one has.
-pub const DATAGRAM_BYTES: usize = LONG_BYTES + TAG_BYTES;
+pub const DATAGRAM_BYTES: usize = DATED_BYTES + TAG_BYTES;
 
 const HAS_INSTALLED: u64 = 1;
 const IS_QUIET: u64 = 2;
@@ -31,7 +32,7 @@ impl BeaconKey {
 #[derive(Clone, Copy, Debug)]
 pub struct Datagram {
     /// Zeros follow what is signed, so a short one reads as a long one with no flags.
-    numbers: [[u8; 8]; LONG_BYTES / 8],
+    numbers: [[u8; 8]; DATED_BYTES / 8],
     signed_bytes: usize,
     tag: [u8; TAG_BYTES],
 }
@@ -42,17 +43,21 @@ impl Datagram {
         let flags = (u64::from(report.installed.is_some()) * HAS_INSTALLED)
             | (u64::from(report.is_quiet) * IS_QUIET)
             | (u64::from(report.is_measured) * IS_MEASURED);
-        let numbers =
-            [beacon, report.time_us as u64, report.seq, flags, report.installed.unwrap_or(0)]
-                .map(u64::to_be_bytes);
-        let signed_bytes = if flags == 0 { SHORT_BYTES } else { LONG_BYTES };
+        let (installed, date) = (report.installed.unwrap_or(0), report.installed_us.unwrap_or(0));
+        let numbers = [beacon, report.time_us as u64, report.seq, flags, installed, date as u64]
+            .map(u64::to_be_bytes);
+        let signed_bytes = match (report.installed_us, flags) {
+            (Some(_), _) => DATED_BYTES,
+            (None, 0) => SHORT_BYTES,
+            (None, _) => LONG_BYTES,
+        };
         Self { numbers, signed_bytes, tag: key.tag(&numbers.as_flattened()[..signed_bytes]) }
     }
 
     /// `None` if no datagram has that length.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (signed, &tag) = bytes.split_last_chunk()?;
-        matches!(signed.len(), SHORT_BYTES | LONG_BYTES).then_some(())?;
+        matches!(signed.len(), SHORT_BYTES | LONG_BYTES | DATED_BYTES).then_some(())?;
         let mut datagram = Self { numbers: Default::default(), signed_bytes: signed.len(), tag };
         datagram.numbers.as_flattened_mut()[..signed.len()].copy_from_slice(signed);
         Some(datagram)
@@ -72,11 +77,12 @@ impl Datagram {
         // One comparison of whole numbers takes the same time wherever they differ.
         let difference =
             u128::from_ne_bytes(self.tag) ^ u128::from_ne_bytes(key.tag(self.signed()));
-        let [_, time_us, seq, flags, installed] = self.numbers.map(u64::from_be_bytes);
+        let [_, time_us, seq, flags, installed, date] = self.numbers.map(u64::from_be_bytes);
         (difference == 0).then(|| Progress {
             time_us: time_us as i64,
             seq,
             installed: (flags & HAS_INSTALLED != 0).then_some(installed),
+            installed_us: (self.signed_bytes == DATED_BYTES).then_some(date as i64),
             is_quiet: flags & IS_QUIET != 0,
             is_measured: flags & IS_MEASURED != 0,
             ..Progress::default()
@@ -99,6 +105,7 @@ mod tests {
         for report in [
             Progress { installed: Some(0), ..plain.clone() },
             Progress { installed: Some(2), is_quiet: true, ..plain.clone() },
+            Progress { installed: Some(2), installed_us: Some(5), ..plain.clone() },
             Progress { is_measured: true, ..plain.clone() },
             plain,
         ] {

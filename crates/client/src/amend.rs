@@ -11,6 +11,14 @@ use crate::error::Failure;
 use crate::gateways::GatewayConnection;
 use crate::{Client, Error};
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UndoOptions {
+    /// The change is the caller's own, and the switch is as it was.
+    pub not_installed: bool,
+    /// As in [`SessionOptions`](crate::SessionOptions), of the inverse.
+    pub will_confirm: bool,
+}
+
 impl Client {
     /// Makes the lines' edits and changes as one step, once, and waits through any outage.
     pub async fn edit(
@@ -33,11 +41,16 @@ impl Client {
         &self,
         switch: &str,
         Seq(seq): Seq,
-        not_installed: bool,
+        UndoOptions { not_installed, will_confirm }: UndoOptions,
         log: MeantLog,
     ) -> Result<Verdict, Error> {
-        let undo =
-            UndoRequest { switch: switch.into(), seq, attempt: rand::random(), not_installed };
+        let undo = UndoRequest {
+            switch: switch.into(),
+            seq,
+            attempt: rand::random(),
+            not_installed,
+            will_confirm,
+        };
         let undo = Alteration { message: undo, log };
         let attempt = async |mut route: GatewayConnection| {
             let request = undo.request(&mut route.stub).await?;

@@ -24,6 +24,7 @@ mod target;
 use std::sync::Arc;
 
 pub use alter::MeantLog;
+pub use amend::UndoOptions;
 pub use clock::{ClockOffset, ClusterClock};
 pub use error::Error;
 pub use gateways::Stub;

@@ -31,6 +31,8 @@ pub struct Proposal {
     pub deadline: Option<Duration>,
     /// As in [`SessionOptions`](crate::SessionOptions).
     pub key: Option<Key>,
+    /// Likewise.
+    pub will_confirm: bool,
     /// Fail at any other log. A file with an untimed resync stays with that of its first try in any case.
     pub log: Option<MeantLog>,
 }
@@ -49,7 +51,7 @@ impl Client {
     /// The same, but an atomic step's witnesses are copied for a line only when that is taken.
     pub async fn propose_lazily(
         &self,
-        Proposal { dry_run, atomic, ungated, deadline, key, log }: Proposal,
+        Proposal { dry_run, atomic, ungated, deadline, key, will_confirm, log }: Proposal,
         lines: &[(u64, Bytes)],
     ) -> Result<impl Iterator<Item = (u64, Verdict)> + use<>, Error> {
         let (attempt, key) = (rand::random(), key.map(String::from).unwrap_or_default());
@@ -57,6 +59,7 @@ impl Client {
             dry_run,
             atomic,
             ungated,
+            will_confirm,
             attempt,
             key,
             deadline_ms: None,

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use hopcheck_messages::Attempt;
 use hopcheck_model::{
-    Change, Inventory, Inverse, Network, Position, Seq, ShelfKey, Step, SwitchId, UnknownPorts, Verdict,
+    Change, Inventory, Inverse, Network, Position, Seq, ShelfKey, Step, SwitchId, UnknownPorts,
+    Verdict,
 };
 use serde::{Deserialize, Serialize};
 

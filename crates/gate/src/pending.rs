@@ -151,8 +151,7 @@ impl Router {
     /// Whether one of `changes` still counts. Only time ends it where no agent will confirm it.
     fn awaits<T>(&self, seq: Seq, switch: SwitchId, view: &View<T>) -> bool {
         let change = &self.changes[self.changes.partition_point(|it| it.seq < seq)];
-        view.sequencer.reports_progress(switch)
-            || !change.is_overdue(view.now_us)
+        view.sequencer.reports_progress(switch) || !change.is_overdue(view.now_us)
     }
 
     fn is_quiet(&self, placed: Seq, received: Seq) -> bool {
@@ -386,8 +385,7 @@ impl Pending {
         // Each of a long run of a switch's changes gets its own second, but only while they pass.
         let routers = candidate.seqs().filter_map(|(switch, _)| self.routers.get(&switch));
         let since_us = routers.map(|it| it.last_gated_us).fold(candidate.asked.wall_us, u64::max);
-        view.now_us < since_us + PATIENCE_US
-            && self.delay_of(candidate, installs, view).is_some()
+        view.now_us < since_us + PATIENCE_US && self.delay_of(candidate, installs, view).is_some()
     }
 
     /// `None` too if an administrator has said that the switch has no agent any more.

@@ -95,7 +95,12 @@ impl<T: Clone> Gate<T> {
         self.out.actions.push(Action::LookUp(Lookup::Inverse { id, change, through: view.last() }));
     }
 
-    pub(crate) fn finish_inverse(&mut self, id: EditId, inverse: Option<(Inverse, Change)>, view: &View<T>) {
+    pub(crate) fn finish_inverse(
+        &mut self,
+        id: EditId,
+        inverse: Option<(Inverse, Change)>,
+        view: &View<T>,
+    ) {
         let pending = self.undos.0.remove(&id).expect("it was asked");
         if inverse.is_some() {
             self.undos.0.insert(id, Pending { inverse, ..pending });
@@ -115,7 +120,7 @@ impl<T: Clone> Gate<T> {
                 && view.blind.lack_of(it.switch).is_none();
             let waits = view.now_us < it.candidate.asked.wall_us + PATIENCE_US
                 && (self.pending.is_amid_a_burst(it.switch, view)
-                    || it.behind.is_some_and(|seq| self.installs.is_pending(it.switch, seq)));
+                    || it.behind.is_some_and(|seq| self.installs.expects_word_of(it.switch, seq)));
             let is_read = it.inverse.is_some()
                 && self.installs.needs_whole_inverse(it.switch, it.seq).is_some();
             view.can_place && is_read && !is_imminent && !waits
@@ -159,14 +164,27 @@ impl<T: Clone> Gate<T> {
         let name = view.network.switch_name(switch);
         let busy = || format!("the agent of {name} is busy reporting; undo this again");
         let later = |seq| {
-            format!("{name} seq {seq} writes the same rule, and is pending; confirm or undo it first")
+            format!(
+                "{name} seq {seq} writes the same rule, and is pending; confirm or undo it first"
+            )
         };
+        let is_past_undoing = self.installs.is_past_undoing(switch, pending.seq);
+        let unknown = || {
+            format!(
+                "{name} may have values that neither this inverse nor its change has; resync it, \
+                 or look at it, install the inverse and confirm it"
+            )
+        };
+        let problem = is_past_undoing.then(unknown).or(behind.map(later));
         let lacked_right =
             Expect::check_locals(&step.changes).err().filter(|_| !terms.may_expect_anything);
-        let problem = lacked_right.map(String::from).or_else(|| problem_with(&step, view));
-        match problem.or(behind.map(later)).or_else(|| is_amid_a_burst.then(busy)) {
+        let problem =
+            lacked_right.map(String::from).or_else(|| problem_with(&step, view)).or(problem);
+        match problem.or_else(|| is_amid_a_burst.then(busy)) {
             Some(problem) => self.refuse(candidate, problem, view),
             None => {
+                let states = self.installs.take_new_states();
+                self.out.actions.extend((!states.is_empty()).then_some(Action::Log(states)));
                 candidate.step = Arc::new(step);
                 self.place(vec![(candidate, None)], view);
             }

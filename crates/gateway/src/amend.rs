@@ -81,7 +81,7 @@ impl Questions {
             };
             Some(json(&Verdict { switch: Some(switch.clone()), ..verdict }))
         };
-        let request = self.undo_request(undo, request.not_installed);
+        let request = self.undo_request(undo, request.not_installed, request.will_confirm);
         self.ask(request, move |_, all| all.into_iter().filter_map(&verdict).collect()).await
     }
 

@@ -56,11 +56,22 @@ impl Peer {
         let opened = requests.into_future().map(move |(first, rest)| {
             let options = first.as_ref().and_then(|it| it.as_ref().ok()?.options.clone());
             let options = options.unwrap_or_default();
-            let SubmitOptions { if_safe, attempt, deadline_ms, acks, ref key, sending } = options;
+            let SubmitOptions {
+                if_safe,
+                attempt,
+                deadline_ms,
+                acks,
+                ref key,
+                sending,
+                will_confirm,
+            } = options;
             self.is_gated.get_or_init(|| if_safe);
             let mode = if if_safe { Mode::IfSafe } else { Mode::Record };
-            let settings =
-                Settings { acks, ..self.settings(mode, attempt, key, sending, deadline_ms) };
+            let settings = Settings {
+                acks,
+                will_confirm,
+                ..self.settings(mode, attempt, key, sending, deadline_ms)
+            };
             let rest = rest.map(move |request| {
                 request.and_then(|it| check_options(&options, it.options.as_ref()).map(|()| it))
             });
@@ -98,6 +109,7 @@ impl Peer {
             sending,
             deadline_us,
             acks: false,
+            will_confirm: false,
             is_in_hand: false,
         }
     }

@@ -5,7 +5,7 @@ use futures::{StreamExt, TryStreamExt};
 use hopcheck_api::{Change, ProposeOptions, ProposeRequest, SubmitRequest, SubmitResponse};
 use tonic::{Status, Streaming};
 
-use crate::core::{Mode, Response};
+use crate::core::{Mode, Response, Settings};
 use crate::grpc::{FileSize, check_options};
 use crate::oversize::{self, Reporters};
 use crate::server::Peer;
@@ -17,7 +17,16 @@ pub(crate) async fn answer(
 ) -> Result<BoxStream<'static, Result<SubmitResponse, Status>>, Status> {
     peer.check_meant_log().await?;
     let (options, changes) = read(&peer, requests).await?;
-    let ProposeOptions { dry_run, atomic, attempt, deadline_ms, key, sending, ungated } = options;
+    let ProposeOptions {
+        dry_run,
+        atomic,
+        attempt,
+        deadline_ms,
+        key,
+        sending,
+        ungated,
+        will_confirm,
+    } = options;
     let has_steps = !atomic && steps::begin(&changes);
     let mode = match (dry_run, atomic || has_steps) {
         (true, _) => Mode::DryRun { atomic },
@@ -29,8 +38,8 @@ pub(crate) async fn answer(
             ));
         }
     };
-    let (worker, settings) =
-        (peer.worker.clone(), peer.settings(mode, attempt, &key, sending, deadline_ms));
+    let settings = peer.settings(mode, attempt, &key, sending, deadline_ms);
+    let (worker, settings) = (peer.worker.clone(), Settings { will_confirm, ..settings });
     let responses = if has_steps {
         let response = |it| Ok(Response { verdicts: vec![it], rest: SubmitResponse::default() });
         let verdicts = stream::once(steps::verdicts(worker, settings, changes, 0));

@@ -126,10 +126,10 @@ impl Questions {
         }
     }
 
-    pub fn undo_request(&self, undo: Undo, is_not_installed: bool) -> Request {
+    pub fn undo_request(&self, undo: Undo, is_not_installed: bool, will_confirm: bool) -> Request {
         let may_expect_anything =
             self.caller.as_ref().is_none_or(|it| it.access.may_expect_anything());
-        Request::Undo(undo, UndoTerms { may_expect_anything, is_not_installed, is_presumed: false })
+        Request::Undo(undo, UndoTerms { may_expect_anything, is_not_installed, will_confirm })
     }
 
     pub fn sender(&self) -> Option<hopcheck_model::Name> {

@@ -15,7 +15,7 @@ pub enum InstallStage {
     /// The sender will install the change once it is clear.
     Waiting,
     Installed,
-    /// Its sender has yet to be given the verdict. The answer means nothing. It needs the second format.
+    /// Its sender has yet to be given the verdict. The answer means nothing.
     Withheld,
 }
 

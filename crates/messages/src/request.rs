@@ -198,15 +198,8 @@ pub struct UndoTerms {
     pub may_expect_anything: bool,
     /// Its sender says so of the change. That counts only from the change's own sender.
     pub is_not_installed: bool,
-    /// That is only taken for granted, as in cluster format 1.
-    #[serde(skip)]
-    pub is_presumed: bool,
-}
-
-impl UndoTerms {
-    pub fn not_installed(may_expect_anything: bool) -> Self {
-        Self { may_expect_anything, is_not_installed: true, is_presumed: true }
-    }
+    /// As in the inverse.
+    pub will_confirm: bool,
 }
 
 /// A file of topology edits, perhaps with changes among them, which is one step.

@@ -24,6 +24,30 @@ pub struct Change {
     pub at_us: Option<u64>,
     /// The name in the credential that sent it. Messages and the log carry it beside the change.
     pub sender: Option<Name>,
+    pub origin: Origin,
+    /// If it is pending, its sender will confirm it or undo it. So time doesn't show that it is installed.
+    pub will_confirm: bool,
+}
+
+/// What has made a change, where that bears on the pending ones. This is a stored format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Origin {
+    #[default]
+    Unstated,
+    /// A write that a proxy gates and installs, or its resync.
+    Proxy,
+    /// An agent's report that its router has had these values all along, in place of pending ones.
+    Correction,
+    /// The cluster has worked it out as another's inverse. Only it can say so.
+    Undo { is_not_installed: bool },
+}
+
+impl Origin {
+    /// Whether a line may name it.
+    pub(crate) fn is_a_senders(self) -> bool {
+        matches!(self, Self::Proxy | Self::Correction)
+    }
 }
 
 impl Change {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Change, Seq, SwitchId};
+use crate::{Change, Origin, Seq, SwitchId};
 
 /// The lists and `meta` are borrowed for writing, and owned when read.
 #[derive(Serialize, Deserialize)]
@@ -15,7 +15,7 @@ struct EncodedChange<Ops, After, Expects, Meta> {
     resync: bool,
     expect: Expects,
     meta: Meta,
-    at_us: Option<u64>,
+    rest: EncodedRest,
 }
 
 /// The first two are encoded like the `Option` that releases up to 0.8.0 stored.
@@ -24,6 +24,14 @@ enum EncodedDate {
     Untimed,
     At(i64),
     Within(i64, u32),
+}
+
+/// Likewise, for `at_us`.
+#[derive(Serialize, Deserialize)]
+enum EncodedRest {
+    Nothing,
+    At(u64),
+    All { at_us: Option<u64>, origin: Origin, will_confirm: bool },
 }
 
 impl Serialize for Change {
@@ -35,18 +43,27 @@ impl Serialize for Change {
             (Some(time_us), 0) => EncodedDate::At(time_us),
             (Some(time_us), span_us) => EncodedDate::Within(time_us, span_us),
         };
-        EncodedChange { switch, seq, ops, after, date, resync, expect, meta, at_us }.serialize(to)
+        let rest = match (self.origin, self.will_confirm) {
+            (Origin::Unstated, false) => at_us.map_or(EncodedRest::Nothing, EncodedRest::At),
+            (origin, will_confirm) => EncodedRest::All { at_us, origin, will_confirm },
+        };
+        EncodedChange { switch, seq, ops, after, date, resync, expect, meta, rest }.serialize(to)
     }
 }
 
 impl<'de> Deserialize<'de> for Change {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let EncodedChange { switch, seq, ops, after, date, resync, expect, meta, at_us } =
+        let EncodedChange { switch, seq, ops, after, date, resync, expect, meta, rest } =
             Deserialize::deserialize(from)?;
         let (time_us, span_us) = match date {
             EncodedDate::Untimed => (None, 0),
             EncodedDate::At(time_us) => (Some(time_us), 0),
             EncodedDate::Within(time_us, span_us) => (Some(time_us), span_us),
+        };
+        let (at_us, origin, will_confirm) = match rest {
+            EncodedRest::Nothing => (None, Origin::Unstated, false),
+            EncodedRest::At(at_us) => (Some(at_us), Origin::Unstated, false),
+            EncodedRest::All { at_us, origin, will_confirm } => (at_us, origin, will_confirm),
         };
         let sender = None;
         Ok(Change {
@@ -61,6 +78,8 @@ impl<'de> Deserialize<'de> for Change {
             meta,
             at_us,
             sender,
+            origin,
+            will_confirm,
         })
     }
 }
@@ -76,6 +95,21 @@ mod tests {
         let spanned = Change { span_us: 6, ..timed.clone() };
         for (change, date) in [(untimed, &[0][..]), (timed, &[1, 10]), (spanned, &[2, 10, 6])] {
             let bytes = [&[3, 4, 0, 0], date, &[0; 4]].concat();
+            assert_eq!(postcard::to_stdvec(&change).unwrap(), bytes);
+            assert_eq!(postcard::from_bytes(&bytes), Ok(change));
+        }
+    }
+
+    #[test]
+    fn or_an_origin_or_the_promise_to_confirm() {
+        let plain = Change::new(SwitchId(3), Seq(4), Vec::new());
+        let cases = [
+            (Change { at_us: Some(5), ..plain.clone() }, &[1, 5][..]),
+            (Change { will_confirm: true, ..plain.clone() }, &[2, 0, 0, 1]),
+            (Change { origin: Origin::Undo { is_not_installed: true }, ..plain }, &[2, 0, 3, 1, 0]),
+        ];
+        for (change, rest) in cases {
+            let bytes = [&[3, 4], &[0; 6][..], rest].concat();
             assert_eq!(postcard::to_stdvec(&change).unwrap(), bytes);
             assert_eq!(postcard::from_bytes(&bytes), Ok(change));
         }

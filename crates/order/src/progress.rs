@@ -19,6 +19,8 @@ pub struct Progress {
     pub sign_off: bool,
     /// From an agent: it has read the switch's changes up to this `seq`, and none of them is pending.
     pub installed: Option<Seq>,
+    /// By when the switch had come that far.
+    pub installed_us: Option<u64>,
     /// From an agent: its first report above `last_seq` goes alone.
     pub is_quiet: bool,
     /// The source measures its clock's offset from the cluster's.
@@ -30,8 +32,18 @@ pub struct Progress {
 impl Progress {
     /// A report that says nothing else.
     pub fn new(switch: SwitchId, time_us: u64, last_seq: Seq) -> Self {
-        let (sign_off, installed, is_quiet, is_measured, lag_ms) = Default::default();
-        Self { switch, time_us, last_seq, sign_off, installed, is_quiet, is_measured, lag_ms }
+        let (sign_off, installed, installed_us, is_quiet, is_measured, lag_ms) = Default::default();
+        Self {
+            switch,
+            time_us,
+            last_seq,
+            sign_off,
+            installed,
+            installed_us,
+            is_quiet,
+            is_measured,
+            lag_ms,
+        }
     }
 
     /// The sign-off that stands for the end of a stream of timed changes with no progress reports.

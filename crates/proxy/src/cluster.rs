@@ -79,8 +79,10 @@ impl Cluster {
                         on_answer(verdict);
                     }
                 };
-                let (session, driver) =
-                    client.session(SessionOptions { if_safe, ..Default::default() }, take);
+                let (session, driver) = client.session(
+                    SessionOptions { if_safe, will_confirm: if_safe, ..Default::default() },
+                    take,
+                );
                 drivers.spawn(driver);
                 session
             });

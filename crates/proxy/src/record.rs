@@ -114,6 +114,8 @@ pub struct Origin {
     pub expect: Option<Box<RawValue>>,
 }
 
+const OWN_ORIGIN: Option<hopcheck_model::Origin> = Some(hopcheck_model::Origin::Proxy);
+
 #[derive(Clone, Copy, Serialize)]
 struct Line<'a> {
     switch: &'a str,
@@ -127,6 +129,9 @@ struct Line<'a> {
     ops: (&'a Network, &'a [Op]),
     #[serde(skip_serializing_if = "Option::is_none")]
     expect: Option<&'a RawValue>,
+    /// On a gated write, and on a resync, which settles the installs of those.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    origin: Option<hopcheck_model::Origin>,
     meta: Meta,
 }
 
@@ -134,9 +139,6 @@ struct Line<'a> {
 struct Meta {
     #[serde(flatten)]
     note: Note,
-    /// On a gated write. It tells the cluster that this proxy's next resync settles the install.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    proxy: Option<&'static str>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     simulated: bool,
 }
@@ -371,8 +373,7 @@ impl Record {
         ops: &[Op],
         origin: &Origin,
     ) -> oneshot::Receiver<Verdict> {
-        let mut line = self.line_from(origin, network, ops);
-        line.meta.proxy = Some("write");
+        let line = Line { origin: OWN_ORIGIN, ..self.line_from(origin, network, ops) };
         let (line, (tell, verdict)) = (line.encode(), oneshot::channel());
         self.update(|state| {
             state.open_proposals += 1;
@@ -469,7 +470,12 @@ impl Record {
         let expected = std::mem::take(&mut state.expected);
         let expect = to_raw_value(&Vec::from_iter(expected.iter().map(|it| Json(network, it))));
         let expect = expect.as_deref().ok().filter(|_| !expected.is_empty());
-        let line = Line { resync: true, expect, ..self.line(network, &ops, Note::Proxy("resync")) };
+        let line = Line {
+            resync: true,
+            expect,
+            origin: OWN_ORIGIN,
+            ..self.line(network, &ops, Note::Proxy("resync"))
+        };
         self.send_report(state, line);
     }
 
@@ -549,7 +555,8 @@ impl Record {
             time_us: None,
             ops: (network, ops),
             expect: None,
-            meta: Meta { note, proxy: None, simulated: self.cluster.is_simulated },
+            origin: None,
+            meta: Meta { note, simulated: self.cluster.is_simulated },
         }
     }
 

@@ -134,6 +134,7 @@ class Client:
         if_safe: bool = False,
         dry_run: bool = False,
         atomic: bool = False,
+        will_confirm: bool = False,
         deadline_ms: int | None = None,
         key: str | None = None,
     ) -> list[Verdict]:
@@ -142,12 +143,16 @@ class Client:
         With `if_safe`, a change is recorded only if it passes. With `dry_run`, none is.
         `atomic` makes them one step. Without a deadline, this waits through any outage.
 
+        Set `will_confirm` if you `wait` for the changes, and then `confirm` or `undo` each. None
+        then counts as installed because its time is over, even if you stop before the wait.
+
         A gated change may leave out its `seq`, and its verdict then has the one that it got. This
         call records it once, whatever fails. To make the call again, as after a deadline or a
         crash, give both the same `key`, and the same changes in the same order. Each then gets
         its first verdict, or is refused if a later change has undone it.
         """
         flags = {"if_safe": if_safe, "dry_run": dry_run, "atomic": atomic}
+        flags["will_confirm"] = will_confirm
         verdicts: list[Verdict] = []
         changes = list(changes)
         if not if_safe or len(changes) <= _GATED_LINES:
@@ -222,7 +227,7 @@ class Client:
             raise ValueError("leave out `seq`, since the change may have to be gated again")
         for tries in range(_DEPLOY_TRIES):
             log = Log()
-            [verdict] = self._submit([change], {"if_safe": True}, log=log)
+            [verdict] = self._submit([change], {"if_safe": True, "will_confirm": True}, log=log)
             if not verdict.recorded or verdict.seq is None:
                 return verdict
             switch, seq = change["switch"], verdict.seq
@@ -255,17 +260,20 @@ class Client:
         """Says that a gated change is installed."""
         self._tell("confirm", switch, seq, self._logs.of(switch, seq))
 
-    def undo(self, switch: str, seq: int, *, not_installed: bool = False) -> Verdict:
+    def undo(
+        self, switch: str, seq: int, *, not_installed: bool = False, will_confirm: bool = False
+    ) -> Verdict:
         """Records the inverse of a change, under the switch's next `seq`.
 
         If the change may have been installed, the inverse is pending. Its own sender can say that
-        it was `not_installed`.
+        it was `not_installed`. Otherwise `will_confirm` holds for the inverse if it did for the
+        change.
         """
-        return self._undo(switch, seq, self._logs.of(switch, seq), not_installed)
+        log = self._logs.of(switch, seq)
+        return self._undo(switch, seq, log, not_installed=not_installed, will_confirm=will_confirm)
 
-    def _undo(self, switch: str, seq: int, log: Log | None, not_installed: bool) -> Verdict:
-        said = not_installed or None
-        path = _path("undo", switch=switch, seq=seq, attempt=_attempt(), not_installed=said)
+    def _undo(self, switch: str, seq: int, log: Log | None, **flags: bool) -> Verdict:
+        path = _path("undo", switch=switch, seq=seq, attempt=_attempt(), **flags)
         inverse = Verdict.from_json(self._lines("POST", path, b"", math.inf, log)[0])
         if log and inverse.result != "refused":
             self._logs.note([inverse], log)

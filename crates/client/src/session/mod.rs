@@ -27,6 +27,8 @@ use crate::{Client, Error, MeantLog};
 pub struct SessionOptions {
     /// Record a change only if it is safe or expected at its own position.
     pub if_safe: bool,
+    /// The caller will confirm or undo each pending change, so none counts as installed because its time is over.
+    pub will_confirm: bool,
     /// With `if_safe`, lines may leave out their `seq`, and the gate gives each its switch's next.
     /// A session rides out failures by itself. A key lets another one, after a crash, send the same
     /// lines in the same order without recording any twice.

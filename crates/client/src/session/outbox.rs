@@ -31,6 +31,8 @@ pub struct Mark {
     pub sign_off: bool,
     /// From an agent: it has read the switch's changes up to this `seq`, and none of them is pending.
     pub installed: Option<Seq>,
+    /// By when the switch had come that far.
+    pub installed_us: Option<i64>,
     /// From an agent: its first report above `seq` goes alone.
     pub is_quiet: bool,
     /// The source measures its clock's offset from the cluster's, and corrects its times by that.
@@ -42,17 +44,46 @@ pub struct Mark {
 impl Mark {
     /// A report that says nothing else.
     pub fn new(switch: Name, time_us: i64, seq: Seq) -> Self {
-        let (sign_off, installed, is_quiet, is_measured, lag_ms) = Default::default();
-        Self { switch, time_us, seq, sign_off, installed, is_quiet, is_measured, lag_ms }
+        let (sign_off, installed, installed_us, is_quiet, is_measured, lag_ms) = Default::default();
+        Self {
+            switch,
+            time_us,
+            seq,
+            sign_off,
+            installed,
+            installed_us,
+            is_quiet,
+            is_measured,
+            lag_ms,
+        }
     }
 }
 
 impl From<&Mark> for Progress {
     fn from(mark: &Mark) -> Self {
-        let &Mark { ref switch, time_us, seq, sign_off, installed, is_quiet, is_measured, lag_ms } =
-            mark;
+        let &Mark {
+            ref switch,
+            time_us,
+            seq,
+            sign_off,
+            installed,
+            installed_us,
+            is_quiet,
+            is_measured,
+            lag_ms,
+        } = mark;
         let (switch, seq, installed) = (switch.to_string(), seq.0, installed.map(|it| it.0));
-        Self { switch, time_us, seq, sign_off, installed, is_quiet, is_measured, lag_ms }
+        Self {
+            switch,
+            time_us,
+            seq,
+            sign_off,
+            installed,
+            installed_us,
+            is_quiet,
+            is_measured,
+            lag_ms,
+        }
     }
 }
 

@@ -70,15 +70,7 @@ impl Leader {
         self.begin_edit(attempt, |gate, id, view| gate.handle_edit(id, file, view))
     }
 
-    pub fn undo(&mut self, undo: Undo) -> Result<PendingEdit, String> {
-        self.undo_on_terms(undo, UndoTerms::not_installed(true))
-    }
-
-    pub fn undo_on_terms(
-        &mut self,
-        mut undo: Undo,
-        terms: UndoTerms,
-    ) -> Result<PendingEdit, String> {
+    pub fn undo(&mut self, mut undo: Undo, terms: UndoTerms) -> Result<PendingEdit, String> {
         undo.attempt = self.attempt_in_gate(StepKind::Undo, undo.attempt);
         // A copy of an undo that is recorded gets its verdict, whatever an edit has removed since.
         let switch = self.network.past_switch_id(&undo.switch);

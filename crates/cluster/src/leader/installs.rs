@@ -34,7 +34,8 @@ impl Leader {
         let blobs = self.with_gate(|Gate { installs, pending, .. }, view| {
             let step = (placed.position, placed.step.clone());
             let blobs = installs.handle_placed(step, narrowed.clone(), is_gated, pending, view);
-            if let Some(report) = stamp.and_then(|it| TimedReport::of(placed.position, &placed.step, it))
+            if let Some(report) =
+                stamp.and_then(|it| TimedReport::of(placed.position, &placed.step, it))
             {
                 let footprint = || narrowed.unwrap_or_else(|| placed.step.footprint());
                 installs.handle_timed(report, footprint, pending, view);

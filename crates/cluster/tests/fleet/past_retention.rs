@@ -7,6 +7,7 @@ use hopcheck_ledger::Settings;
 use hopcheck_model::{Outcome, Position, Reason, Seq, Verdict};
 
 use crate::gate_queue::ring_world_retaining;
+use crate::installs::terms;
 use crate::lines::out_of;
 use crate::undo::{begin, finish};
 use crate::world::World;
@@ -72,7 +73,7 @@ fn an_undo_is_refused_if_it_replaced_an_undone_change_that_is_no_longer_retained
     });
     let mut undo = |seq| {
         let undo = Undo { switch: "s1".into(), seq: Seq(seq), attempt: seq, sender: None };
-        let id = world.leader.undo(undo).unwrap();
+        let id = world.leader.undo(undo, terms(false)).unwrap();
         finish(&mut world, id).is_some()
     };
     assert_eq!([undo(2), undo(4)], [false, true]);

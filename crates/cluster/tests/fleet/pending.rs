@@ -8,7 +8,7 @@ use hopcheck_order::Progress;
 use rand::Rng;
 
 use crate::gate_queue::ring_world;
-use crate::installs::gate_again;
+use crate::installs::{gate_again, terms};
 use crate::lines::{forked, out_of, via};
 use crate::world::{GATEWAY, TICK_US, World};
 
@@ -105,6 +105,12 @@ impl Lab {
     fn gates(&mut self, switch: &str, op: &str) -> bool {
         let ticket = self.world.gate(switch, "", &[op]);
         self.passes(ticket)
+    }
+
+    /// How many lines call a report of s2 unchecked.
+    fn unchecked(&self) -> usize {
+        let notices = self.world.ledger.notices(Position(1), 0, 9).unwrap().into_iter();
+        notices.filter(|it| it.notice.switch == "s2" && it.notice.unchecked).count()
     }
 
     fn confirm(&mut self, seq: u64) {
@@ -219,16 +225,6 @@ fn groups_and_clear_are_refused_only_under_an_agent() {
         }
     }
     assert!(lab.gates("s2", group));
-}
-
-#[test]
-fn an_old_agent_gets_routes_and_ports_and_each_key_again_after_30_s() {
-    let mut lab = Lab::saying(Progress::new(SwitchId(1), 0, Seq(1)));
-    lab.ticks(30 * SECOND);
-    assert!(lab.gates("s1", &out_of(A, "host")) && lab.gates("s1", &port("host", true)));
-    assert!(!lab.gates("s1", DENY) && !lab.gates("s1", &forked(A)));
-    lab.ticks(30 * SECOND);
-    assert!(lab.gates("s1", &forked(A)) && !lab.gates("s1", DENY));
 }
 
 #[test]
@@ -393,6 +389,7 @@ fn a_report_that_was_installed_before_a_change_in_its_cut_is_unchecked() {
         lab.says.last_seq = Seq(2);
         // The agent's word comes only after the report's verdict.
         lab.stalled_at_us = Some(lab.world.leader.now_us());
+        lab.says.installed_us = lab.stalled_at_us;
         let report = lab.report(lab.world.change("s2", r#""seq": 1,"#, &[&forked(dst)]));
         lab.s2_says.last_seq = Seq(1);
         lab.wait_for(report);
@@ -505,42 +502,109 @@ fn so_is_an_untimed_resync_or_a_rollback_that_nobody_waits_for() {
     }
 }
 
-/// The agent's confirmation doesn't say when the router installed the change.
 #[test]
-#[should_panic = "no line"]
-fn known_issue_so_is_one_that_came_just_before_a_stalled_agents_confirmation() {
-    let mut lab = Lab::new();
-    assert!(lab.gates("s1", &out_of(A, "host")));
-    lab.says.last_seq = Seq(2);
-    lab.stalled_at_us = Some(lab.world.leader.now_us());
-    lab.report(lab.world.change("s2", r#""seq": 1,"#, &[&forked(A)]));
-    lab.s2_says.last_seq = Seq(1);
-    lab.ticks(8);
-    lab.stalled_at_us = None;
-    lab.confirm(2);
-    lab.ticks(SECOND);
-    let notices = lab.world.ledger.notices(Position(1), 0, 9).unwrap();
-    assert!(notices.iter().any(|it| it.notice.unchecked), "no line");
+fn the_date_of_a_confirmation_tells_which_came_first_however_late_it_is_heard() {
+    for (is_quiet, fails_over) in [(true, false), (false, false), (true, true)] {
+        for (report_after_us, count) in [(-20_000, 1), (20_000, 0)] {
+            let mut lab = Lab::new();
+            assert!(lab.gates("s1", &out_of(A, "host")));
+            lab.says.last_seq = Seq(2);
+            lab.stalled_at_us = Some(lab.world.leader.now_us());
+            lab.ticks(4);
+            let installed_us = lab.world.leader.now_us().checked_add_signed(-report_after_us);
+            lab.report(lab.world.change("s2", r#""seq": 1,"#, &[&forked(A)]));
+            lab.s2_says.last_seq = Seq(1);
+            lab.ticks(4);
+            fails_over.then(|| lab.world.replace_leader_after(0));
+            lab.stalled_at_us = None;
+            lab.confirm(2);
+            // Amid a burst, its progress names a report of its own.
+            (!is_quiet).then(|| (lab.report_route(3), lab.says.last_seq = Seq(3)));
+            lab.says = Progress { installed_us, is_quiet, ..lab.says };
+            lab.ticks(7 * SECOND);
+            assert_eq!(lab.unchecked(), count, "{is_quiet}, {fails_over}, {report_after_us}");
+        }
+    }
 }
 
-/// A new leader knows nothing of the changes that have ended.
 #[test]
-#[should_panic = "no line"]
-fn known_issue_or_whose_verdict_is_stored_only_after_that_and_a_failover() {
-    let mut lab = Lab::new();
-    assert!(lab.gates("s1", &out_of(A, "host")));
-    lab.says.last_seq = Seq(2);
-    lab.world.pause_verifiers(true);
-    lab.report(lab.world.change("s2", r#""seq": 1,"#, &[&forked(A)]));
-    lab.s2_says.last_seq = Seq(1);
-    lab.ticks(SECOND / 2);
-    lab.confirm(2);
-    lab.ticks(SECOND / 2);
-    lab.world.replace_leader_after(0);
-    lab.world.pause_verifiers(false);
-    lab.ticks(7 * SECOND);
-    let notices = lab.world.ledger.notices(Position(1), 0, 9).unwrap();
-    assert!(notices.iter().any(|it| it.notice.unchecked), "no line");
+fn a_new_leader_knows_when_the_changes_that_have_ended_were_installed() {
+    for case in ["unjudged", "late", "late, of many", "undone", "after"] {
+        let mut lab = Lab::new();
+        assert!(lab.gates("s1", &out_of(A, "host")));
+        lab.says.last_seq = Seq(2);
+        lab.ticks(5);
+        let now_us = |lab: &Lab| Some(lab.world.leader.now_us() as i64 + 1);
+        let report = lab.world.change("s2", r#""seq": 1,"#, &[&forked(A)]);
+        let mut report = Some(Change { time_us: now_us(&lab), ..report });
+        if matches!(case, "unjudged" | "undone") {
+            lab.world.pause_verifiers(true);
+            lab.world.submit(report.take().unwrap());
+        }
+        lab.s2_says.last_seq = Seq(1);
+        lab.ticks(SECOND / 2);
+        if case == "undone" {
+            let undo = Undo { switch: "s1".into(), seq: Seq(2), attempt: 1 << 50, sender: None };
+            lab.world.leader.undo(undo, terms(true)).unwrap();
+            lab.ticks(5);
+        } else {
+            lab.confirm(2);
+            for seq in (3..73).filter(|_| case == "late, of many") {
+                let gated = lab.world.gate("s1", "", &[&out_of(&format!("10.0.9.{seq}"), "host")]);
+                lab.wait_for(gated);
+                lab.confirm(lab.world.leader.seq_at(SwitchId(1), lab.world.leader.last_placed()).0);
+            }
+            lab.ticks(SECOND / 2);
+        }
+        lab.world.replace_leader_after(0);
+        lab.world.pause_verifiers(false);
+        lab.confirm(lab.world.leader.seq_at(SwitchId(1), lab.world.leader.last_placed()).0);
+        if case == "after" {
+            report.as_mut().unwrap().time_us = now_us(&lab);
+        }
+        report.into_iter().for_each(|it| lab.world.submit(it));
+        lab.ticks(7 * SECOND);
+        assert_eq!(lab.unchecked(), usize::from(case != "after"), "{case}");
+    }
+}
+
+/// The router has the value already, so its agent awaits no install.
+#[test]
+fn an_agents_word_ends_no_change_that_its_sender_may_be_installing() {
+    for (will_confirm, pause) in [(false, 0), (false, SECOND), (true, 10 * SECOND)] {
+        let mut lab = Lab::new();
+        let change = lab.world.change("s1", "", &[&out_of(A, "host")]);
+        lab.world.submit_if_safe(Change { will_confirm, ..change });
+        assert!(lab.passes(lab.world.sent.len() - 1));
+        lab.says.last_seq = Seq(2);
+        will_confirm.then(|| lab.confirm(2));
+        lab.ticks(pause);
+        let own = lab.world.wait("s1", 2);
+        lab.confirm(2);
+        assert!(lab.gates("s2", &out_of(A, "host")));
+        let behind = lab.world.wait("s2", 1);
+        lab.ticks(5 * SECOND);
+        assert_eq!(
+            [own, behind].map(|it| lab.world.installs[it].1.clone()),
+            [Some(InstallAnswer::Clear), None]
+        );
+        lab.world.ask_about_install("s1", Seq(2), InstallStage::Installed);
+        lab.ticks(SECOND);
+        assert_eq!(lab.world.installs[behind].1, Some(InstallAnswer::Clear));
+    }
+}
+
+#[test]
+fn but_it_soon_ends_one_that_nobody_is_to_confirm() {
+    for (pause, due) in [(SECOND / 10, InstallAnswer::Clear), (SECOND, InstallAnswer::NotPending)] {
+        let mut lab = Lab::new();
+        assert!(lab.gates("s1", &out_of(A, "host")));
+        lab.confirm(2);
+        lab.ticks(pause);
+        let own = lab.world.wait("s1", 2);
+        lab.ticks(SECOND);
+        assert_eq!(lab.world.installs[own].1, Some(due));
+    }
 }
 
 #[test]
@@ -585,17 +649,17 @@ fn a_crowd_of_them_is_counted_with_its_positions() {
 fn only_what_takes_back_a_change_that_was_never_installed_is_a_retraction() {
     let delete = r#"{"op": "delete_route", "dst": "10.0.8.1"}"#;
     for (meta, is_installed, retracts) in [
-        (r#"{"never_installed": true}"#, false, true),
-        (r#"{"undoes": 2}"#, false, true),
-        (r#"{"undoes": 2}"#, true, false),
-        ("{}", false, false),
+        (r#""origin": "correction""#, false, true),
+        (r#""meta": {"undoes": 2}"#, false, true),
+        (r#""meta": {"undoes": 2}"#, true, false),
+        (r#""meta": {"never_installed": true}"#, false, false),
     ] {
         let mut lab = Lab::new();
         assert!(lab.gates("s1", &out_of(A, "host")));
         is_installed.then(|| lab.confirm(2));
         // Time doesn't end a change that an agent watches.
         lab.ticks(35 * SECOND);
-        let more = format!(r#""seq": 3, "meta": {meta},"#);
+        let more = format!(r#""seq": 3, {meta},"#);
         let report = lab.report(lab.world.change("s1", &more, &[delete]));
         lab.confirm(3);
         lab.wait_for(report);
@@ -627,7 +691,7 @@ fn an_undo_takes_no_seq_amid_a_burst() {
     lab.says = Progress { last_seq: Seq(3), is_quiet: false, ..lab.says };
     lab.ticks(1);
     let undo = Undo { switch: "s1".into(), seq: Seq(2), attempt: 1 << 50, sender: None };
-    let undo = lab.world.leader.undo(undo).unwrap();
+    let undo = lab.world.leader.undo(undo, terms(false)).unwrap();
     lab.ticks(3 * SECOND);
     let report = lab.report_route(3);
     lab.wait_for(report);

@@ -5,11 +5,15 @@ use hopcheck_cluster::{EditOutcome, PendingEdit};
 use hopcheck_model::{Op, Position, Seq, SwitchId, VrfId};
 
 use crate::gate_queue::ring_world;
+use crate::installs::terms;
 use crate::lines::out_of;
 use crate::world::World;
 
 pub fn begin(world: &mut World, attempt: u64) -> PendingEdit {
-    world.leader.undo(Undo { switch: "s1".into(), seq: Seq(1), attempt, sender: None }).unwrap()
+    world
+        .leader
+        .undo(Undo { switch: "s1".into(), seq: Seq(1), attempt, sender: None }, terms(false))
+        .unwrap()
 }
 
 pub fn finish(world: &mut World, id: PendingEdit) -> Option<u64> {
@@ -58,7 +62,7 @@ fn two_undos_that_are_read_side_by_side_take_both_changes_back() {
     world.report("s1", 1, &[&out_of("10.0.3.1", "host")]);
     world.report("s1", 2, &[&out_of("10.0.3.1", "right")]);
     let second = Undo { switch: "s1".into(), seq: Seq(2), attempt: 2, sender: None };
-    let ids = [begin(&mut world, 1), world.leader.undo(second).unwrap()];
+    let ids = [begin(&mut world, 1), world.leader.undo(second, terms(false)).unwrap()];
     assert_eq!(ids.map(|id| finish(&mut world, id)), [Some(3), Some(4)]);
     assert_eq!(
         world.ledger.switch_tables(SwitchId(1), Position(4)).unwrap(),

@@ -15,8 +15,7 @@ pub struct PendingInstall {
     pub seq: Seq,
     /// The hash of its sender's name.
     pub sender: u64,
-    /// A proxy has gated it, and installs it.
-    pub is_a_proxys: bool,
+    pub origin: Origin,
     pub writes: SmallVec<[Write; 1]>,
     /// The change whose inverse it is.
     pub undoes: Option<Seq>,
@@ -69,7 +68,7 @@ impl PendingInstall {
             switch,
             seq,
             sender,
-            is_a_proxys: false,
+            origin: Origin::Unstated,
             is_unchecked: false,
             writes,
             undoes,
@@ -91,7 +90,7 @@ impl PendingInstall {
         let undoes = super::steps::note_of(change).map(|it| it.undoes);
         Self {
             sender: hash(&change.sender),
-            is_a_proxys: change.origin == Origin::Proxy,
+            origin: change.origin,
             writes,
             undoes,
             ..Self::named(change.switch, change.seq)

@@ -35,6 +35,7 @@ use self::change::{Setback, rule_of};
 use self::overlaps::ChangeId;
 use self::overtaking::Overtaking;
 pub use self::overtaking::{ReportSort, TimedReport};
+use self::state::Before;
 use self::steps::{StepKind, untimed_inverses};
 use self::stored::Checkpoint;
 pub use self::stored::InheritedInstalls;
@@ -154,8 +155,18 @@ impl<T> Installs<T> {
         self.backlog.is_none().then(|| state.is_some_and(|it| it.needs_its_inverse()))
     }
 
-    pub(crate) fn is_pending(&self, switch: SwitchId, seq: Seq) -> bool {
-        self.table.id_of(switch, seq).is_some()
+    pub(crate) fn expects_word_of(&self, switch: SwitchId, seq: Seq) -> bool {
+        self.table
+            .id_of(switch, seq)
+            .is_some_and(|id| self.table.expects_word(&self.table.get(id).1))
+    }
+
+    /// Whether it is an inverse that will never be clear, of values that no undo can bring back. Two of
+    /// those that overlapped would set each other's inverses back for ever.
+    pub(crate) fn is_past_undoing(&self, switch: SwitchId, seq: Seq) -> bool {
+        self.table.id_of(switch, seq).map(|id| &self.table.get(id).1).is_some_and(|it| {
+            it.state.is_rollback && it.state.before == Before::Unknown && it.setback.is_some()
+        })
     }
 
     /// An undo leaves the rules of `left` to later changes. If one of those failed, its inverse would have to
@@ -177,13 +188,25 @@ impl<T> Installs<T> {
                 _ => later.extend(table.writers_of(rule_of(switch, op)).map(|it| it.0)),
             }
         }
-        later.retain(|&id| table.get(id).1.seq > seq && table.get(id).1.state.needs_evidence);
-        for &id in &later {
-            if !table.get(id).1.state.was_clear() {
+        later.retain(|&id| table.get(id).1.seq > seq && !table.get(id).1.state.goes_ahead_anyway());
+        let mut latest = None;
+        for id in later {
+            let change = &table.get(id).1;
+            if !table.expects_word(change) {
+                table.note(id, |it| it.before = Before::Unknown);
+                continue;
+            }
+            latest = Some(change.seq);
+            if change.state.needs_evidence && !change.state.was_clear() {
                 table.deny(id, Setback::ToBeUndone { switch, seq });
             }
         }
-        later.last().map(|&id| table.get(id).1.seq)
+        latest
+    }
+
+    /// What to log after the steps placed so far, and ahead of an undo.
+    pub(crate) fn take_new_states(&mut self) -> Vec<Blob> {
+        stored::take_new_states(&mut self.table)
     }
 
     /// How many changes are overdue, and which, from the oldest.
@@ -239,7 +262,12 @@ impl<T> Installs<T> {
     }
 
     /// An agent awaits the install of no change up to `seq`. It keeps saying so, so no backlog has this.
-    pub(crate) fn handle_installed(&mut self, progress: &Progress, seq: Seq, sequencer: &Sequencer<T>) {
+    pub(crate) fn handle_installed(
+        &mut self,
+        progress: &Progress,
+        seq: Seq,
+        sequencer: &Sequencer<T>,
+    ) {
         self.overtaking.handle_progress(progress, seq, sequencer.near_us());
         self.table.confirm_through(progress.switch, seq);
     }
@@ -282,7 +310,7 @@ impl<T> Installs<T> {
             let answer = match clearance {
                 Clearance::Clear => InstallAnswer::Clear,
                 Clearance::Confirmed => InstallAnswer::Confirmed,
-                Clearance::Overdue => InstallAnswer::NotPending,
+                Clearance::NotPending => InstallAnswer::NotPending,
                 Clearance::Denied(setback) => InstallAnswer::GateAgain(setback.describe(network)),
             };
             let askers = self.waiting.remove(&id).into_iter().flatten();

@@ -112,7 +112,10 @@ pub struct Undecided {
 impl Undecided {
     pub fn read(blobs: &Blobs) -> Option<Self> {
         let StoredEnds { first_undecided, changes } = blobs::read(blobs, ENDS)?;
-        Some(Self { first: first_undecided, until_us: changes.iter().map(|it| it.3.until_us).max()? })
+        Some(Self {
+            first: first_undecided,
+            until_us: changes.iter().map(|it| it.3.until_us).max()?,
+        })
     }
 }
 
@@ -210,7 +213,11 @@ impl Overtaking {
                 (Some((footprint, it)), None) if agents.may_confirm(it.switch, view) => {
                     let placed_us = sequencer.gated_since_us().saturating_sub(sequencer.near_us());
                     let (switch, seq, until_us) = (it.switch, it.seq, u64::MAX);
-                    self.watch(id, footprint.clone(), WatchedChange { switch, seq, placed_us, until_us });
+                    self.watch(
+                        id,
+                        footprint.clone(),
+                        WatchedChange { switch, seq, placed_us, until_us },
+                    );
                 }
                 _ => {}
             }
@@ -218,7 +225,11 @@ impl Overtaking {
         for (id, switch, seq, footprint) in table.ended.drain(..).filter(|_| agents.has_any()) {
             // A new leader has met both its step and its end in the log.
             if self.changes.get(id).is_none() && agents.may_confirm(switch, view) {
-                self.watch(id, footprint, WatchedChange { switch, seq, placed_us: 0, until_us: u64::MAX });
+                self.watch(
+                    id,
+                    footprint,
+                    WatchedChange { switch, seq, placed_us: 0, until_us: u64::MAX },
+                );
             }
             let Some(change) = self.changes.get_mut(id) else { continue };
             if change.until_us == u64::MAX {

@@ -21,6 +21,8 @@ pub enum StepKind {
     Report,
 }
 
+const NOT_INSTALLED: Origin = Origin::Undo { is_not_installed: true };
+
 pub fn note_of(change: &Change) -> Option<UndoNote> {
     change.meta.as_ref().and_then(UndoNote::of).filter(|it| it.undoes < change.seq)
 }
@@ -57,7 +59,16 @@ impl InstallTable {
         let is_believed =
             !has_agent && (self.overdue.get(id).is_none() || !undone.state.was_clear());
         let is_disowned = is_believed && undone.has_the_sender_of(inverse) && disowns(inverse);
-        undone.state.needs_its_inverse() || undone.state.stage != Stage::HeldBack && !is_disowned
+        undone.state.needs_its_inverse()
+            || undone.state.stage != Stage::HeldBack && !is_disowned
+            || !self.rollbacks_to(id, inverse).is_empty()
+    }
+
+    /// The later inverses that would bring back values of this change, which is being undone. Its own inverse
+    /// has to take their changes back in their place.
+    fn rollbacks_to(&self, undone: ChangeId, inverse: &Change) -> BTreeSet<ChangeId> {
+        let writers = writes_of(inverse).flat_map(|it| self.writers_of(it.rule)).map(|it| it.0);
+        writers.filter(|&id| id > undone && self.get(id).1.state.is_rollback).collect()
     }
 
     pub(super) fn handle_step(
@@ -103,13 +114,12 @@ impl InstallTable {
         let (before, needs_evidence) = match self.id_of(inverse.switch, undoes) {
             Some(id) => {
                 let undone = self.get(id).1.state;
-                let is_owed = undone.needs_evidence && !disowns(inverse);
+                let is_owed = undone.needs_evidence && !disowns(inverse)
+                    || !self.rollbacks_to(id, inverse).is_empty();
                 (undone.before_its_inverse(), is_owed || undone.needs_its_inverse())
             }
             // The change counted as installed, so one of two words is wrong. Time can't tell which.
-            None if inverse.origin == (Origin::Undo { is_not_installed: true }) => {
-                (Before::Unknown, true)
-            }
+            None if inverse.origin == NOT_INSTALLED => (Before::AsRecordedOrOwn, true),
             None => (Before::AsRecorded, false),
         };
         State { before, needs_evidence, ..State::default() }
@@ -183,28 +193,37 @@ impl InstallTable {
     /// gated again. Returns what the switch then has for those.
     fn take_over_rollback(&mut self, change: &Change) -> Option<Before> {
         let id = writes_of(change).find_map(|it| Some(self.writers_of(it.rule).next_back()?.0))?;
-        let (footprint, last @ PendingInstall { state, .. }) = self.get(id);
-        let before = match state.before {
-            _ if !state.is_rollback || state.stage != Stage::Recorded => return None,
+        let last @ PendingInstall { state, .. } = &self.get(id).1;
+        let before = match () {
+            () if !state.is_rollback || state.stage != Stage::Recorded => return None,
+            () if state.goes_ahead_anyway() => state.before,
             // If this change failed too, its inverse could neither go ahead nor be undone.
-            Before::AsRecorded if state.needs_evidence => return None,
-            Before::AsRecorded => Before::Unknown,
-            other => other,
+            () if self.expects_word(last) && last.origin != NOT_INSTALLED => return None,
+            () => Before::Unknown,
         };
+        self.end_if_covered(id, change).then_some(before)
+    }
+
+    /// Ends a rollback if this change writes all its rules, and says whether it does.
+    fn end_if_covered(&mut self, id: ChangeId, change: &Change) -> bool {
+        let (footprint, rollback) = self.get(id);
         let rules = BTreeSet::from_iter(writes_of(change).map(|it| it.rule));
-        last.writes.iter().all(|it| rules.contains(&it.rule)).then_some(())?;
-        let setback = Setback::Undone { switch: last.switch, seq: last.seq };
-        self.set_back(id, &footprint.clone(), setback);
-        self.end(id, Clearance::Denied(setback));
-        Some(before)
+        let is_covered = rollback.writes.iter().all(|it| rules.contains(&it.rule));
+        if is_covered {
+            let (footprint, switch, seq) = (footprint.clone(), rollback.switch, rollback.seq);
+            self.end_wait(id, Clearance::NotPending);
+            self.set_back(id, &footprint, Setback::Undone { switch, seq });
+            self.end(id, Clearance::NotPending);
+        }
+        is_covered
     }
 
     /// Notes whether the record has all of a change's values after a report that writes some.
     fn compare(&mut self, id: ChangeId, values: &BTreeMap<u64, u64>, is_whole: bool) {
         let change = self.changes.get_mut(id).expect("it is pending");
         // A new leader doesn't know which were replaced.
-        let were_all =
-            change.state.stage == Stage::Overwritten && !change.writes.iter().any(|it| it.is_replaced);
+        let were_all = change.state.stage == Stage::Overwritten
+            && !change.writes.iter().any(|it| it.is_replaced);
         for write in &mut change.writes {
             let is_replaced = values.get(&write.rule).map(|&it| it != write.value);
             write.is_replaced = is_replaced.unwrap_or(write.is_replaced || is_whole || were_all);
@@ -230,16 +249,18 @@ impl InstallTable {
         // These may have the rules that the inverse leaves alone.
         let later = self.of_switch(switch, note.undoes.next().0..=u64::MAX);
         let later = Vec::from_iter(later.take_while(|_| note.overtaken > 0));
-        // The gate's own undo has waited for any that has one, if somebody was to confirm it.
-        let has_waited = matches!(inverse.origin, Origin::Undo { .. });
-        for &id in later.iter().filter(|_| may_be_installed) {
-            if !(has_waited && self.get(id).1.state.needs_evidence) {
-                self.note(id, |it| it.before = Before::Unknown);
-            }
+        // The gate's own undo has been able to tell which.
+        if may_be_installed && !matches!(inverse.origin, Origin::Undo { .. }) {
+            later.iter().for_each(|&id| self.note(id, |it| it.before = Before::Unknown));
         }
         if let Some(id) = self.id_of(switch, note.undoes) {
             if may_be_installed && self.get(id).1.state.was_clear() {
                 self.undone_while_clear.insert(switch, note.undoes);
+            }
+            for rollback in self.rollbacks_to(id, inverse) {
+                if !self.end_if_covered(rollback, inverse) {
+                    self.note(rollback, |it| it.before = Before::Unknown);
+                }
             }
             self.set_back(id, &self.get(id).0.clone(), setback);
             return self.end(id, Clearance::Denied(setback));
@@ -296,7 +317,8 @@ impl InstallTable {
         for id in overwritten {
             let (footprint, change) = self.get(id);
             let setback = Setback::Overwritten { switch: change.switch, seq: change.seq };
-            let is_settled = is_a_proxys && change.is_a_proxys && change.has_the_sender_of(report);
+            let is_settled =
+                is_a_proxys && change.origin == Origin::Proxy && change.has_the_sender_of(report);
             self.set_back(id, &footprint.clone(), setback);
             self.deny(id, setback);
             if !is_settled {
@@ -304,7 +326,8 @@ impl InstallTable {
             }
             if report.may_skip() && !report.is_an_agents_resync() {
                 let is_in_time = self.overdue.get(id).is_none();
-                match self.get(id).1.state.stage == Stage::Overwritten && is_in_time && !is_settled {
+                match self.get(id).1.state.stage == Stage::Overwritten && is_in_time && !is_settled
+                {
                     true => self.note(id, |it| it.needs_evidence = false),
                     false => self.end(id, Clearance::Denied(setback)),
                 }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::change::{PendingInstall, Setback};
 use super::earlier;
 use super::overlaps::ChangeId;
-use super::overtaking::{self, Undecided, TimedReport};
+use super::overtaking::{self, TimedReport, Undecided};
 use super::state::State;
 use super::steps::StepKind;
 use super::table::InstallTable;
@@ -235,7 +235,8 @@ impl InheritedInstalls {
         let (gated_since, are_all) = memory.gated_after(checkpoint.through);
         checkpoint.is_incomplete |= !are_all;
         let [pages, rollbacks] = [PAGES, ROLLBACKS].map(|it| numbered(blobs, it));
-        let is_of_states = |name: &str| name.starts_with(STATES) || name.starts_with(earlier::FACTS);
+        let is_of_states =
+            |name: &str| name.starts_with(STATES) || name.starts_with(earlier::FACTS);
         let states = blobs.iter().filter(|it| is_of_states(it.0));
         let states = Vec::from_iter(states.map(|(name, page)| (name.clone(), page.clone())));
         let undecided = Undecided::read(blobs);
@@ -346,10 +347,14 @@ impl InheritedInstalls {
             None => true,
         };
         add_named_before(self.last.next(), &mut table);
-        if let Some(Undecided { first, until_us }) = self.undecided.filter(|it| it.first <= self.last) {
+        if let Some(Undecided { first, until_us }) =
+            self.undecided.filter(|it| it.first <= self.last)
+        {
             // A report that retention has dropped has no place for a notice.
             read(first..=self.last, &mut |position, step, stamp| {
-                self.note_report(&mut table, (position, step, stamp), |_, at_us, _| at_us <= until_us);
+                self.note_report(&mut table, (position, step, stamp), |_, at_us, _| {
+                    at_us <= until_us
+                });
             })?;
         }
         for (id, setback) in stored.into_iter().filter_map(|(id, it)| Some((id, it?))) {

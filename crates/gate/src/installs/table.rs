@@ -22,8 +22,8 @@ use super::uninstalled::UninstalledChange;
 
 /// How long a change has to be installed, once nobody waits for it.
 pub const INSTALL_WITHIN_US: u64 = 30_000_000;
-/// A sender that hasn't said that it will confirm has this long for its first wait, beside an agent. One that
-/// is later may be told that its change isn't pending.
+/// A sender that hasn't said that it will confirm has this long for its first wait. After that it
+/// is taken to be one that never waits, and may be told that its change isn't pending, or to gate it again.
 const FIRST_WAIT_WITHIN_US: u64 = 250_000;
 /// The most operations that the pending changes may have in all.
 pub const MOST_OPS: usize = 1_000_000;
@@ -70,8 +70,8 @@ pub enum Clearance {
     Clear,
     Confirmed,
     Denied(Setback),
-    /// Its own time has run out.
-    Overdue,
+    /// Its own time has run out, or another has taken its place.
+    NotPending,
 }
 
 impl InstallTable {
@@ -81,6 +81,11 @@ impl InstallTable {
 
     pub(super) fn get(&self, id: ChangeId) -> &(Footprint, PendingInstall) {
         self.changes.get(id).expect("it is pending")
+    }
+
+    /// Whether its sender is to say what becomes of it, or may be about to wait for it.
+    pub(super) fn expects_word(&self, change: &PendingInstall) -> bool {
+        change.state.needs_evidence || self.now_us < change.since_us + FIRST_WAIT_WITHIN_US
     }
 
     pub(super) fn of_switch(
@@ -121,6 +126,10 @@ impl InstallTable {
             self.deadlines.pop();
             if self.waiting.get(id).is_some() {
                 self.renew(id);
+                // It may be waiting for an overdue change, and so for ever.
+                if self.get(id).1.state.goes_ahead_anyway() {
+                    self.deny_waiting_behind(id);
+                }
             }
             match self.changes.get(id).map(|(_, change)| change.deadline_us) {
                 Some(due_us) if due_us > self.now_us => self.deadlines.push(Reverse((due_us, id))),
@@ -133,7 +142,14 @@ impl InstallTable {
     /// The wait's end comes in `ended_waits`, at once or later.
     pub(super) fn wait_for(&mut self, id: ChangeId) {
         if self.overdue.get(id).is_some() {
-            return self.ended_waits.push((id, Clearance::Overdue));
+            if !self.get(id).1.state.is_rollback {
+                return self.ended_waits.push((id, Clearance::NotPending));
+            }
+            // An inverse can't be gated again. Nothing that overlaps it has been clear meanwhile.
+            self.overdue.remove(id);
+            self.unstored.note_state(id);
+            self.renew(id);
+            self.deadlines.push(Reverse((self.get(id).1.deadline_us, id)));
         }
         self.note(id, |it| (it.stage, it.needs_evidence) = (it.stage.max(Stage::HeldBack), true));
         let (footprint, change) = self.changes.get(id).expect("it is pending");
@@ -184,14 +200,14 @@ impl InstallTable {
     pub(super) fn confirm_through(&mut self, switch: SwitchId, seq: Seq) {
         let mut ended = Vec::new();
         for id in self.of_switch(switch, 0..=seq.0) {
-            let PendingInstall { state, setback, since_us, .. } = &self.get(id).1;
-            let may_wait = state.needs_evidence || self.now_us < since_us + FIRST_WAIT_WITHIN_US;
-            match state.stage {
+            let change = &self.get(id).1;
+            let may_wait = self.expects_word(change) && change.setback.is_none();
+            match change.state.stage {
                 _ if self.overdue.get(id).is_some() => ended.push(id),
                 Stage::Overwritten => {}
                 // The router may have a later change's values only because this one is still to come.
                 Stage::Clear => break,
-                Stage::Recorded | Stage::HeldBack if may_wait && setback.is_none() => break,
+                Stage::Recorded | Stage::HeldBack if may_wait => break,
                 Stage::Recorded | Stage::HeldBack | Stage::Reported => ended.push(id),
             }
         }
@@ -268,7 +284,7 @@ impl InstallTable {
             self.overdue.insert(id, footprint.clone(), ());
             self.unstored.note_state(id);
         } else {
-            self.end(id, Clearance::Overdue);
+            self.end(id, Clearance::NotPending);
         }
     }
 
@@ -278,7 +294,11 @@ impl InstallTable {
         let later = ChangeId::first_at(id.position)..ChangeId::MAX;
         let behind =
             (!self.waiting.is_empty()).then(|| self.waiting.all_overlapping(footprint, later));
-        behind.into_iter().flatten().for_each(|it| self.deny(it, setback));
+        for id in behind.into_iter().flatten() {
+            if !self.get(id).1.state.goes_ahead_anyway() {
+                self.deny(id, setback);
+            }
+        }
     }
 
     /// Denies every change whose verdict counted on this one, those of its own step too. The inverse of a
@@ -341,7 +361,9 @@ impl InstallTable {
     fn queue(&mut self, id: ChangeId) {
         let Some((footprint, ())) = self.waiting.get(id) else { return };
         let earlier = ChangeId::MIN..ChangeId::first_at(id.position);
-        if let Some(overdue) = self.overdue.last_overlapping(footprint, earlier.clone()) {
+        if !self.get(id).1.state.goes_ahead_anyway()
+            && let Some(overdue) = self.overdue.last_overlapping(footprint, earlier.clone())
+        {
             let PendingInstall { switch, seq, .. } = self.get(overdue).1;
             self.deny(id, Setback::OutOfTime { switch, seq });
         } else if let Some(ahead) = self.changes.last_overlapping(footprint, earlier) {
@@ -353,7 +375,7 @@ impl InstallTable {
     }
 
     /// Its sender then has the whole time, to install it or to undo it.
-    fn end_wait(&mut self, id: ChangeId, clearance: Clearance) {
+    pub(super) fn end_wait(&mut self, id: ChangeId, clearance: Clearance) {
         if self.waiting.remove(id).is_some() {
             self.ended_waits.push((id, clearance));
             self.renew(id);

@@ -2,8 +2,9 @@ use hopcheck_model::{Change, Family, Op, Position, Prefix, Seq, Step, SwitchId, 
 
 use super::change::Setback;
 use super::overlaps::ChangeId;
+use super::state::{Before, Stage, State};
 use super::steps::StepKind;
-use super::stored::{Checkpoint, take_new_facts};
+use super::stored::{Checkpoint, take_new_states};
 use super::table::{Clearance, INSTALL_WITHIN_US, InstallTable, MOST_OPS};
 
 fn gate(table: &mut InstallTable, at: u64, hosts: std::ops::Range<u64>) -> ChangeId {
@@ -57,7 +58,7 @@ fn a_wait_logs_little_beside_a_large_step_or_a_large_overdue_change() {
     for index in 0..5000 {
         table.wait_for(ChangeId { position: Position(2), index });
         let logged: usize =
-            take_new_facts(&mut table).iter().flat_map(|it| &it.1).map(|it| it.len()).sum();
+            take_new_states(&mut table).iter().flat_map(|it| &it.1).map(|it| it.len()).sum();
         assert!((1..2000).contains(&logged), "{logged} bytes");
     }
 }
@@ -77,7 +78,6 @@ fn an_overdue_change_outlasts_its_step_but_not_its_place_in_the_pages() {
             inherited.rebuild(|_, _| Err("no step is retained")).unwrap().overdue.len(),
             overdue
         );
-        // That is all that a leader of 0.7.0 does for a confirmation.
         blobs.remove("gate.installs.0");
     }
 }
@@ -102,19 +102,50 @@ fn a_change_whose_step_is_gone_is_taken_to_be_overwritten_by_a_report_that_overl
     let dst = Prefix::host(Family::V4, 0);
     let report = Change::new(SwitchId(1), Seq(2), vec![Op::DeleteRoute { vrf: VrfId(0), dst }]);
     table.handle_step(Position(10), &report.into(), None, StepKind::Report);
-    assert!(table.get(id).1.facts.may_land_unrecorded());
+    assert!(table.get(id).1.state.stage == Stage::Overwritten);
 }
 
 #[test]
-fn a_leader_of_0_7_0_may_have_cleared_a_change_that_was_held_back() {
-    for was_old in [false, true] {
+fn the_states_that_0_8_0_stored_are_read_and_then_replaced() {
+    use hopcheck_model::Footprint;
+    let name = |at: u64| (SwitchId(at as u32), Seq(at), Footprint::Everything);
+    // `is_awaited`, `was_clear`, `is_overwritten`, `is_rollback` and `follows_a_rollback`.
+    let facts =
+        [[1, 1, 0, 0, 0], [1, 0, 0, 0, 0], [0, 0, 0, 1, 0], [0, 0, 0, 1, 1], [1, 1, 1, 0, 0]];
+    let facts =
+        (1..).zip(facts).map(|(at, it): (u64, [u8; 5])| (at, 0, it, (at == 5).then(|| name(at))));
+    let (names, none) = (Vec::from_iter((1..5).map(name)), Vec::<usize>::new());
+    let page = (Vec::from_iter(facts), (names, none), vec![2_usize]);
+    for was_0_7_0_last in [false, true] {
         let mut table = InstallTable::default();
-        let [_, id] = [1, 2].map(|at| gate(&mut table, at, 0..1));
-        table.wait_for(id);
+        let ids = [1, 2, 3, 4, 5].map(|at| gate(&mut table, at, 0..1));
         let (checkpoint, mut logged) = Checkpoint::take(&mut table, Position(9));
-        logged.extend(was_old.then(|| crate::blobs::write("gate.installs", &checkpoint)));
-        logged.extend(Checkpoint::take(&mut inherited(logged.clone()), Position(9)).1);
-        assert_eq!(inherited(logged).get(id).1.facts.was_held_back(), !was_old);
+        logged.push(crate::blobs::write("gate.install-facts.0.0", &page));
+        logged.extend(
+            (!was_0_7_0_last).then(|| crate::blobs::write("gate.installs", &(checkpoint, true))),
+        );
+        let anew = Checkpoint::take(&mut inherited(logged.clone()), Position(9)).1;
+        assert!(anew.contains(&("gate.install-facts.0.0".into(), None)));
+        let table = inherited(anew);
+        let states = ids.map(|id| table.get(id).1.state);
+        let state = |stage, before, is_rollback, needs_evidence| State {
+            stage,
+            before,
+            is_rollback,
+            needs_evidence,
+        };
+        let (held_back, before) = match was_0_7_0_last {
+            true => (Stage::Recorded, Before::Unknown),
+            false => (Stage::HeldBack, Before::AsRecorded),
+        };
+        let due = [
+            state(Stage::Clear, Before::AsRecorded, false, true),
+            state(held_back, before, false, true),
+            state(Stage::Recorded, before, true, false),
+            state(Stage::Recorded, Before::Unknown, true, true),
+            state(Stage::Overwritten, Before::AsRecorded, false, true),
+        ];
+        assert_eq!((states, table.overdue.len()), (due, 1));
     }
 }
 

@@ -84,7 +84,8 @@ impl InstallTable {
             return (is_unseen || !self.may_be_installed(id, change, false)).then(|| vec![id]);
         }
         let writers = writes_of(change).map(|it| Some(self.writers_of(it.rule).next_back()?.0));
-        let mut all: Vec<_> = (change.origin == Origin::Correction).then(|| writers.collect::<Option<_>>())??;
+        let mut all: Vec<_> =
+            (change.origin == Origin::Correction).then(|| writers.collect::<Option<_>>())??;
         all.dedup();
         Some(all)
     }

@@ -217,6 +217,7 @@ impl Core {
         let shift = |time_us| shifted(time_us, entry.time_offset_us);
         (change.time_us, change.at_us) = (change.time_us.map(shift), None);
         change.sender = call.settings.caller.name();
+        change.will_confirm = call.settings.will_confirm;
         entry.meta.clone_from(&change.meta);
         Ok(change)
     }

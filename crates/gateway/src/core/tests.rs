@@ -45,6 +45,7 @@ impl Script {
             attempt: Default::default(),
             is_keyed: true,
             deadline_us: None,
+            will_confirm: false,
             acks: false,
             sending: Sendings::Own(0),
             is_in_hand: false,

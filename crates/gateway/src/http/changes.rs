@@ -34,6 +34,7 @@ pub(super) struct Options {
     dry_run: bool,
     if_safe: bool,
     atomic: bool,
+    will_confirm: bool,
     deadline_ms: Option<u64>,
     attempt: u64,
     key: String,
@@ -44,11 +45,14 @@ pub(super) struct Options {
 async fn verdicts_of(
     peer: &Peer,
     mode: Mode,
-    &Options { attempt, ref key, sending, deadline_ms, atomic, offset, .. }: &Options,
+    &Options { attempt, ref key, sending, deadline_ms, atomic, offset, will_confirm, .. }: &Options,
     changes: Vec<Change>,
 ) -> Result<Vec<LineVerdict>, Status> {
-    let settings =
-        Settings { is_in_hand: true, ..peer.settings(mode, attempt, key, sending, deadline_ms) };
+    let settings = Settings {
+        is_in_hand: true,
+        will_confirm,
+        ..peer.settings(mode, attempt, key, sending, deadline_ms)
+    };
     if !atomic && steps::begin(&changes) {
         return steps::verdicts(peer.worker.clone(), settings, changes, offset.into()).await;
     }
@@ -124,6 +128,7 @@ struct Report {
     #[serde(default)]
     sign_off: bool,
     installed: Option<u64>,
+    installed_us: Option<i64>,
     #[serde(default)]
     is_quiet: bool,
     #[serde(default)]
@@ -141,9 +146,18 @@ pub(super) async fn progress(
 ) -> Answer {
     let mut progress = Vec::new();
     for Change { id, json } in read(body, &peer).await? {
-        let Report { switch, time_us, seq, sign_off, installed, is_quiet, is_measured, lag_ms } =
-            serde_json::from_slice(&json)
-                .map_err(|error| Status::invalid_argument(format!("line {id}: {error}")))?;
+        let Report {
+            switch,
+            time_us,
+            seq,
+            sign_off,
+            installed,
+            installed_us,
+            is_quiet,
+            is_measured,
+            lag_ms,
+        } = serde_json::from_slice(&json)
+            .map_err(|error| Status::invalid_argument(format!("line {id}: {error}")))?;
         if time_us <= 0 {
             let problem = format!("line {id}: `time_us` must be microseconds since 1970");
             return Err(Status::invalid_argument(problem).into());
@@ -154,6 +168,7 @@ pub(super) async fn progress(
             seq,
             sign_off,
             installed,
+            installed_us,
             is_quiet,
             is_measured,
             lag_ms,

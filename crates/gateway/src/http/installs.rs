@@ -148,15 +148,17 @@ pub(super) struct UndoOptions {
     attempt: u64,
     #[serde(default)]
     not_installed: bool,
+    #[serde(default)]
+    will_confirm: bool,
 }
 
 pub(super) async fn undo(
     State(gateway): Shared,
     Extension(peer): Extension<Peer>,
-    Query(UndoOptions { switch, seq, attempt, not_installed }): Query<UndoOptions>,
+    Query(UndoOptions { switch, seq, attempt, not_installed, will_confirm }): Query<UndoOptions>,
 ) -> Answer {
     peer.must_change(&switch)?;
-    let request = UndoRequest { switch, seq, attempt, not_installed };
+    let request = UndoRequest { switch, seq, attempt, not_installed, will_confirm };
     let verdict = gateway.questions.of(&peer).undo(request).await?;
     Ok(object(verdict.concat()))
 }

@@ -347,6 +347,7 @@ async fn an_undo_that_was_rejected_for_its_switch_stays_rejected() {
             seq: 1,
             attempt,
             not_installed: true,
+            will_confirm: false,
         };
         client.undo(request).await?.into_inner().message().await
     };

@@ -97,6 +97,7 @@ object!(Change, |network, change, map| {
     optional(&mut map, "resync", change.resync.then_some(true))?;
     map.serialize_entry("ops", &LazyList(|| change.ops.iter().map(|op| Json(network, op))))?;
     optional(&mut map, "expect", list(network, &change.expect))?;
+    optional(&mut map, "origin", Some(change.origin).filter(|it| it.is_a_senders()))?;
     optional(&mut map, "meta", change.meta.as_ref())?;
 });
 

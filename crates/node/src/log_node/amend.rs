@@ -3,7 +3,7 @@
 use hopcheck_cluster::message::{EditFile, Reply, Undo, UndoTerms};
 use hopcheck_cluster::{EditOutcome, Leader, Order, Taken, changes_of, claim_at, reads};
 use hopcheck_ledger::Ledger;
-use hopcheck_model::{Change, Seq, SwitchId};
+use hopcheck_model::{Change, Origin, Seq, SwitchId};
 
 use super::requests::{Serving, Stop};
 use super::watch;
@@ -26,7 +26,7 @@ pub async fn edit(serving: &mut Serving<'_>, file: EditFile) -> Result<(), Stop>
 
 pub async fn undo(serving: &mut Serving<'_>, undo: Undo, terms: UndoTerms) -> Result<(), Stop> {
     let attempt = undo.attempt;
-    let begin = move |leader: &mut Leader| leader.undo_on_terms(undo, terms).map(Taken::AsStep);
+    let begin = move |leader: &mut Leader| leader.undo(undo, terms).map(Taken::AsStep);
     let Taken::AsStep(pending) = serving.obey(Order::Undo, attempt, begin).await? else {
         unreachable!("an undo is a step")
     };
@@ -103,11 +103,9 @@ pub async fn changes(
     serving.send(Reply::Changes { last, changes, claim }).await
 }
 
-/// Whether it looks like several routes that a proxy has gated.
+/// Whether it is several routes that a proxy has gated.
 fn is_a_batch(change: &Change) -> bool {
-    change.time_us.is_none()
-        && change.ops.len() > 1
-        && change.meta.as_ref().is_some_and(|it| it.json().contains("\"controller\""))
+    change.origin == Origin::Proxy && !change.resync && change.ops.len() > 1
 }
 
 fn find_switch(serving: &Serving<'_>, name: &str) -> Result<SwitchId, Stop> {

@@ -81,8 +81,17 @@ impl Wire {
                 verdict(stub.edit(request).await).await
             }
             Ask::Undo(switch, seq) => {
-                verdict(stub.undo(UndoRequest { switch, seq, attempt, not_installed: true }).await)
-                    .await
+                verdict(
+                    stub.undo(UndoRequest {
+                        switch,
+                        seq,
+                        attempt,
+                        not_installed: true,
+                        will_confirm: false,
+                    })
+                    .await,
+                )
+                .await
             }
             Ask::Intents(intents) => {
                 let lines: Vec<String> = intents.iter().map(Value::to_string).collect();

@@ -47,6 +47,7 @@ pub async fn gateway(config: Config, environment: Environment) -> Result<()> {
             attempt: Default::default(),
             sending: Sendings::Given(1),
             deadline_us: None,
+            will_confirm: false,
             acks: true,
             is_in_hand: false,
         };

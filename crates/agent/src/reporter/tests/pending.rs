@@ -45,7 +45,9 @@ fn but_the_agent_confirms_no_change_that_has_one() {
         rest.iter().for_each(|it| scene.write(it.clone()));
         restarts.then(|| scene.restart());
         assert!(scene.settle().is_empty() && scene.wait().is_empty());
-        assert!(scene.reporter.installed() >= seq && scene.reporter.poll_confirmations().is_empty());
+        assert!(
+            scene.reporter.installed() >= seq && scene.reporter.poll_confirmations().is_empty()
+        );
     }
 }
 
@@ -55,7 +57,12 @@ fn nor_one_whose_port_only_loses_its_carrier() {
         let mut scene = Scene::new();
         let seq = scene.gate(&[port(false)]);
         let (time_us, ops) = (scene.now_us + 1, vec![port(false)]);
-        scene.reporter.handle_observed(Observed { time_us, ops, has_lost_carrier, ..Observed::default() });
+        scene.reporter.handle_observed(Observed {
+            time_us,
+            ops,
+            has_lost_carrier,
+            ..Observed::default()
+        });
         assert!(scene.settle().is_empty());
         let confirmed = Vec::from_iter((!has_lost_carrier).then_some(seq));
         assert_eq!(scene.reporter.poll_confirmations(), confirmed);
@@ -502,17 +509,4 @@ fn a_pause_between_the_pieces_of_a_change_is_unchecked_if_they_are_for_the_same_
         scene.write(second);
         assert_eq!(scene.settle(), if has_gap { unchecked().into() } else { Vec::new() });
     }
-}
-
-#[test]
-#[should_panic(expected = "it has the lost value")]
-fn known_issue_a_resync_that_is_unanswered_at_a_restore_brings_back_no_lost_value() {
-    let mut scene = Scene::new();
-    scene.gate(&[added(1)]);
-    scene.settle();
-    scene.reporter.handle_resync_needed();
-    let [resync] = scene.sent().try_into().unwrap();
-    scene.log.pop();
-    assert!(scene.deliver(resync));
-    assert_eq!(scene.record(), scene.router, "it has the lost value");
 }

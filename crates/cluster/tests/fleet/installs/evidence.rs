@@ -1,4 +1,6 @@
-//! Once its sender has waited for it, a change counts as installed only on evidence.
+//! Once its sender has waited for it, or said that it will confirm it, a change counts as installed only on evidence.
+
+use hopcheck_model::Origin;
 
 use super::*;
 
@@ -6,7 +8,7 @@ const A: &str = "10.0.8.1";
 const LATE: &str = "s0 seq 1, which wasn't confirmed in time";
 
 impl World {
-    fn must_be_clear(&mut self, switch: &str, seq: u64) {
+    pub fn must_be_clear(&mut self, switch: &str, seq: u64) {
         let ticket = self.wait(switch, seq);
         assert_eq!(self.told(ticket), InstallAnswer::Clear);
     }
@@ -92,7 +94,7 @@ fn the_inverse_of_a_change_that_may_have_been_installed_is_waited_for() {
         let mut world = ring_world();
         world.pass("s0", A);
         end(&mut world);
-        world.take_back("s0", 1);
+        world.roll_back("s0", 1);
         if let Some(pause) = pause {
             world.ticks(pause);
             world.replace_leader_after(0);
@@ -120,7 +122,8 @@ fn so_is_one_that_takes_back_an_earlier_installed_change_too() {
     world.confirm("s1", 1);
     let second = world.gate("s1", "", &[&crate::lines::forked(A)]);
     world.fate(second).unwrap();
-    [1, 2].into_iter().for_each(|seq| world.take_back("s1", seq));
+    world.roll_back("s1", 1);
+    world.take_back("s1", 2);
     world.must_hold_up_others("s1", 4);
 }
 
@@ -131,7 +134,7 @@ fn a_sender_that_undoes_its_change_in_time_says_that_it_was_not_installed() {
         world.pass("s0", A);
         world.must_be_clear("s0", 1);
         let undo = Undo { switch: "s0".into(), seq: Seq(1), attempt: 1 << 50, sender };
-        let undo = world.leader.undo(undo).unwrap();
+        let undo = world.leader.undo(undo, terms(true)).unwrap();
         crate::undo::finish(&mut world, undo).unwrap();
         world.replace_leader_after(0);
         if is_own {
@@ -152,7 +155,7 @@ fn but_if_it_counted_as_installed_time_does_not_end_its_inverse() {
         world.must_be_clear("s0", 1);
         is_confirmed.then(|| world.confirm("s0", 1));
         let undo = Undo { switch: "s0".into(), seq: Seq(1), attempt: 1 << 50, sender: None };
-        let undo = world.leader.undo_on_terms(undo, terms(true)).unwrap();
+        let undo = world.leader.undo(undo, terms(true)).unwrap();
         crate::undo::finish(&mut world, undo).unwrap();
         fails_over.then(|| world.replace_leader_after(0));
         world.ticks(31 * SECOND);
@@ -185,7 +188,8 @@ fn a_rollback_that_finishes_an_earlier_one_is_not_ended_by_time() {
     world.confirm("s1", 1);
     let second = world.gate("s1", "", &[r#"{"op": "delete_route", "dst": "10.0.8.1"}"#]);
     world.fate(second).unwrap();
-    [1, 2].into_iter().for_each(|seq| world.take_back("s1", seq));
+    world.roll_back("s1", 1);
+    world.take_back("s1", 2);
     world.ticks(31 * SECOND);
     assert_eq!(world.leader.status().overdue, [("s1".into(), Seq(4))]);
 }
@@ -210,8 +214,8 @@ fn the_inverse_of_an_installed_change_is_not_clear_if_one_that_it_counted_on_fai
             }
             world.pass("s1", A);
             world.must_be_clear("s1", 1);
-            world.take_back("s0", 1);
-            (case != "alone").then(|| world.take_back("s2", 1));
+            world.roll_back("s0", 1);
+            (case != "alone").then(|| world.roll_back("s2", 1));
             if waits_first {
                 let early = world.wait("s0", 2);
                 assert!(world.still_waits(early));
@@ -233,7 +237,8 @@ fn the_inverse_of_an_installed_change_is_not_clear_if_one_that_it_counted_on_fai
             if case != "alone" {
                 world.take_back("s2", 2);
             }
-            world.must_be_clear("s0", 3);
+            let last = world.wait("s0", 3);
+            assert_eq!(world.told(last), InstallAnswer::NotPending);
             // A sender that had yet to wait might have installed it, and never have been told.
             let named = (case == "fails" && !waits_first).then(|| ("s0".into(), Seq(2)));
             assert_eq!(unchecked_lines(&mut world), Vec::from_iter(named));
@@ -248,7 +253,8 @@ fn nor_is_it_if_a_gated_change_takes_the_place_of_an_inverse_that_it_counted_on(
         world.pass(switch, A);
         world.confirm(switch, 1);
     }
-    ["s0", "s2"].into_iter().for_each(|it| world.take_back(it, 1));
+    ["s0", "s2"].into_iter().for_each(|it| world.roll_back(it, 1));
+    world.ticks(SECOND);
     world.pass("s0", A);
     let inverse = world.wait("s2", 2);
     assert_eq!(world.told(inverse), gate_again("s0 seq 2, which has been undone"));
@@ -266,7 +272,7 @@ fn unchecked_lines(world: &mut World) -> Vec<(hopcheck_model::Name, Seq)> {
 }
 
 /// s0's first change is installed, and its undo leaves the route to the second. So that one's inverse
-/// alters the switch, and is all that can. s1's change is pending ahead of it.
+/// alters the switch, and is all that can. Nobody was to confirm the second. s1's change is pending ahead of it.
 fn finish_a_rollback(world: &mut World, is_alone: bool) {
     for switch in ["s0", "s2"] {
         world.pass(switch, A);
@@ -274,15 +280,15 @@ fn finish_a_rollback(world: &mut World, is_alone: bool) {
     }
     let second = world.gate("s0", "", &[&crate::lines::forked(A)]);
     world.fate(second).unwrap();
-    world.take_back("s0", 1);
+    world.roll_back("s0", 1);
     world.pass("s1", A);
     world.take_back("s0", 2);
-    (!is_alone).then(|| world.take_back("s2", 1));
+    (!is_alone).then(|| world.roll_back("s2", 1));
 }
 
 /// With no later change, the failed one's undo is judged on the very state that the inverse leads to.
 #[test]
-fn an_inverse_that_finishes_a_rollback_is_unchecked_if_no_cut_has_its_state() {
+fn an_inverse_that_finishes_a_rollback_is_not_clear_if_a_change_that_it_counted_on_fails() {
     for case in ["fails", "failover", "installed", "alone"] {
         let mut world = ring_world();
         finish_a_rollback(&mut world, case == "alone");
@@ -291,7 +297,13 @@ fn an_inverse_that_finishes_a_rollback_is_unchecked_if_no_cut_has_its_state() {
             _ => world.take_back("s1", 1),
         }
         (case == "failover").then(|| world.replace_leader_after(0));
-        world.must_be_clear("s0", 4);
+        let inverse = world.wait("s0", 4);
+        let due = match case {
+            "installed" => InstallAnswer::Clear,
+            _ => gate_again("s1 seq 1, which has been undone"),
+        };
+        assert_eq!(world.told(inverse), due);
+        // A sender that had yet to wait might have installed it.
         let is_unchecked = matches!(case, "fails" | "failover");
         let named = Vec::from_iter(is_unchecked.then(|| ("s0".into(), Seq(4))));
         assert_eq!(unchecked_lines(&mut world), named);
@@ -299,13 +311,54 @@ fn an_inverse_that_finishes_a_rollback_is_unchecked_if_no_cut_has_its_state() {
 }
 
 #[test]
-#[should_panic(expected = "no verdict has its state")]
-fn known_issue_but_it_is_clear() {
+fn nor_is_that_of_a_change_which_has_taken_the_place_of_an_installed_ones_inverse() {
     let mut world = ring_world();
-    finish_a_rollback(&mut world, false);
+    world.pass("s0", A);
+    world.confirm("s0", 1);
+    world.roll_back("s0", 1);
+    world.ticks(SECOND);
+    world.pass("s0", A);
+    world.pass("s1", A);
+    world.take_back("s0", 3);
     world.take_back("s1", 1);
     let inverse = world.wait("s0", 4);
-    assert_ne!(world.told(inverse), InstallAnswer::Clear, "no verdict has its state");
+    assert_eq!(world.told(inverse), gate_again("s1 seq 1, which has been undone"));
+    // That would bring in the second change, which the switch has never had.
+    let undo = world.undo("s0", Seq(4), 1 << 51);
+    assert_eq!(crate::undo::finish(&mut world, undo), None);
+    world.confirm("s0", 4);
+}
+
+#[test]
+fn no_inverse_brings_back_the_value_of_a_change_that_has_failed() {
+    let mut world = ring_world();
+    world.pass("s0", A);
+    let second = world.gate("s0", super::random::EXPECT, &[&out_of(A, "right")]);
+    world.fate(second).unwrap();
+    world.roll_back("s0", 2);
+    world.take_back("s0", 1);
+    let inverse = world.wait("s0", 3);
+    assert_eq!(world.told(inverse), InstallAnswer::NotPending);
+    world.must_hold_up_others("s0", 4);
+}
+
+/// To undo it instead would bring back a value that has never been clear.
+#[test]
+fn the_inverse_of_a_pending_change_outwaits_an_overdue_one_and_keeps_nobody_else_waiting() {
+    let mut world = ring_world();
+    world.pass("s0", "10.0.8.0/25");
+    world.must_be_clear("s0", 1);
+    let wide = world.gate("s1", super::random::EXPECT, &[&out_of("10.0.8.0/24", "host")]);
+    world.fate(wide).unwrap();
+    world.roll_back("s1", 1);
+    let inverse = world.wait("s1", 2);
+    world.pass("s2", "10.0.8.200");
+    let behind = world.wait("s2", 1);
+    world.ticks(40 * SECOND);
+    assert_eq!(world.told(behind), gate_again("s1 seq 2, which wasn't confirmed in time"));
+    assert!(world.still_waits(inverse));
+    world.confirm("s0", 1);
+    assert_eq!(world.told(inverse), InstallAnswer::Clear);
 }
 
 #[test]
@@ -375,7 +428,7 @@ fn a_change_that_lands_after_another_has_undone_it_is_not_forgotten() {
         world.must_be_clear("s0", 1);
         let sender = Some("another".into());
         let undo = Undo { switch: "s0".into(), seq: Seq(1), attempt: 1 << 50, sender };
-        let undo = world.leader.undo(undo).unwrap();
+        let undo = world.leader.undo(undo, terms(true)).unwrap();
         crate::undo::finish(&mut world, undo).unwrap();
         match is_rolled_back_first {
             true => world.confirm("s0", 2),
@@ -396,7 +449,7 @@ fn nor_is_it_by_a_new_leader() {
         world.must_be_clear("s0", 1);
         let sender = Some("another".into());
         let undo = Undo { switch: "s0".into(), seq: Seq(1), attempt: 1 << 50, sender };
-        let undo = world.leader.undo(undo).unwrap();
+        let undo = world.leader.undo(undo, terms(true)).unwrap();
         crate::undo::finish(&mut world, undo).unwrap();
         world.ticks(pause);
         world.replace_leader_after(0);
@@ -411,19 +464,18 @@ fn nor_is_it_by_a_new_leader() {
 
 #[test]
 fn a_proxys_resync_ends_its_own_clear_change_and_leaves_anothers_its_time() {
-    for (meta, is_own) in [
-        (r#""meta": {"controller":"127.0.0.1:9","proxy":"write"},"#, true),
-        (r#""meta": {"controller":"127.0.0.1:9"},"#, false),
-        ("", false),
-    ] {
+    let lookalike = hopcheck_model::Meta::parse(r#"{"controller":"127.0.0.1:9","proxy":"write"}"#);
+    for (origin, meta) in
+        [(Origin::Proxy, None), (Origin::Unstated, lookalike.ok()), (Origin::Unstated, None)]
+    {
         for fails_over in [false, true] {
-            let mut world = ring_world();
-            let gated = world.gate("s1", meta, &[&out_of(A, "host")]);
-            world.fate(gated).unwrap();
+            let (mut world, is_own) = (ring_world(), origin == Origin::Proxy);
+            let write = world.change("s1", "", &[&out_of(A, "host")]);
+            world.submit_if_safe(Change { origin, meta: meta.clone(), ..write });
+            world.fate(0).unwrap();
             world.must_be_clear("s1", 1);
             fails_over.then(|| world.replace_leader_after(0));
-            let meta = hopcheck_model::Meta::parse(r#"{"proxy":"resync"}"#).ok();
-            world.submit(Change { meta, ..crate::gate_blind::resync(2) });
+            world.submit(Change { origin: Origin::Proxy, ..crate::gate_blind::resync(2) });
             world.verdict(1);
             world.pass("s2", A);
             let behind = world.wait("s2", 1);
@@ -435,13 +487,16 @@ fn a_proxys_resync_ends_its_own_clear_change_and_leaves_anothers_its_time() {
 }
 
 #[test]
-fn nor_does_it_end_a_change_of_another_credential_whatever_its_meta() {
+fn nor_does_it_end_a_change_of_another_credential_whatever_its_origin() {
     let mut world = ring_world();
-    let gated = world.gate("s1", r#""meta": {"proxy":"write"},"#, &[&out_of(A, "host")]);
+    let gated = world.gate("s1", r#""origin": "proxy","#, &[&out_of(A, "host")]);
     world.fate(gated).unwrap();
     world.must_be_clear("s1", 1);
-    let meta = hopcheck_model::Meta::parse(r#"{"proxy":"resync"}"#).ok();
-    world.submit(Change { meta, sender: Some("proxy".into()), ..crate::gate_blind::resync(2) });
+    world.submit(Change {
+        origin: Origin::Proxy,
+        sender: Some("proxy".into()),
+        ..crate::gate_blind::resync(2)
+    });
     world.verdict(1);
     world.pass("s2", A);
     let behind = world.wait("s2", 1);
@@ -508,12 +563,10 @@ fn a_new_leader_knows_which_steps_took_back_what_was_never_installed() {
 }
 
 #[test]
-#[should_panic(expected = "it may be installed")]
-fn known_issue_in_format_1_the_inverse_of_a_clear_change_is_pending() {
+fn the_inverse_of_a_clear_change_is_pending_unless_its_sender_says_otherwise() {
     let mut world = ring_world();
     world.pass("s0", A);
     world.must_be_clear("s0", 1);
-    world.take_back("s0", 1);
-    let inverse = world.wait("s0", 2);
-    assert_eq!(world.told(inverse), InstallAnswer::Clear, "it may be installed");
+    world.roll_back("s0", 1);
+    world.must_be_clear("s0", 2);
 }

@@ -2,6 +2,7 @@
 
 mod evidence;
 mod overlaps;
+mod promised;
 mod random;
 
 use std::collections::BTreeMap;
@@ -22,8 +23,6 @@ const SECOND: usize = (1_000_000 / TICK_US) as usize;
 /// What a controller does when it undoes a change.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Sender {
-    /// It is taken to say that nothing was installed.
-    OfFormat1,
     SaysNotInstalled,
     /// It then installs the inverse, if that is pending.
     SaysNothing,
@@ -33,6 +32,12 @@ impl World {
     pub fn pass(&mut self, switch: &str, dst: &str) {
         let ticket = self.gate(switch, "", &[&out_of(dst, "host")]);
         self.fate(ticket).unwrap();
+    }
+
+    /// Gates a change whose sender says that it will confirm it.
+    pub fn promise(&mut self, switch: &str, more: &str, ops: &[&str]) -> usize {
+        self.submit_if_safe(Change { will_confirm: true, ..self.change(switch, more, ops) });
+        self.sent.len() - 1
     }
 
     pub fn wait(&mut self, switch: &str, seq: u64) -> usize {
@@ -54,13 +59,21 @@ impl World {
         self.installs[ticket].1.is_none()
     }
 
+    /// For one that wasn't installed.
     pub fn take_back(&mut self, switch: &str, seq: u64) {
         let undo = self.undo(switch, Seq(seq), 1 << 50 | self.leader.now_us());
         crate::undo::finish(self, undo).unwrap();
     }
 
+    /// For one that may have been.
+    pub fn roll_back(&mut self, switch: &str, seq: u64) {
+        let attempt = 1 << 50 | self.leader.now_us();
+        let undo = self.undo_saying(Sender::SaysNothing, (switch, Seq(seq)), attempt);
+        crate::undo::finish(self, undo).unwrap();
+    }
+
     fn undo(&mut self, switch: &str, seq: Seq, attempt: u64) -> PendingEdit {
-        self.undo_saying(Sender::OfFormat1, (switch, seq), attempt)
+        self.undo_saying(Sender::SaysNotInstalled, (switch, seq), attempt)
     }
 
     fn undo_saying(
@@ -70,17 +83,12 @@ impl World {
         attempt: u64,
     ) -> PendingEdit {
         let undo = Undo { switch: switch.into(), seq, attempt, sender: None };
-        let terms = match said {
-            Sender::OfFormat1 => UndoTerms::not_installed(true),
-            Sender::SaysNotInstalled => terms(true),
-            Sender::SaysNothing => terms(false),
-        };
-        self.leader.undo_on_terms(undo, terms).unwrap()
+        self.leader.undo(undo, terms(said == Sender::SaysNotInstalled)).unwrap()
     }
 }
 
-fn terms(is_not_installed: bool) -> UndoTerms {
-    UndoTerms { may_expect_anything: true, is_not_installed, is_presumed: false }
+pub fn terms(is_not_installed: bool) -> UndoTerms {
+    UndoTerms { may_expect_anything: true, is_not_installed, will_confirm: false }
 }
 
 pub fn gate_again(why: &str) -> InstallAnswer {
@@ -268,7 +276,10 @@ impl Race {
             Deploy::Waiting { change, ticket, undone } => match &world.installs[ticket].1 {
                 None if waits => Deploy::Waiting { change, ticket, undone },
                 Some(InstallAnswer::GateAgain(why)) if waits => {
-                    let named = self.setbacks.get(why).expect("the change that it names is undone");
+                    let named = self
+                        .setbacks
+                        .get(&why.replace("is being", "has been"))
+                        .expect("the change that it names is undone");
                     assert!(named.is_none_or(|it| it > undone), "it was undone before: {why}");
                     assert!(self.undone + self.undoing > undone, "nothing was undone meanwhile");
                     self.gated_again += 1;
@@ -349,12 +360,12 @@ fn racing_controllers_that_wait_make_no_fault_whatever_becomes_of_their_installs
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(8, |it| it.parse().unwrap());
     let (mut installed, mut gated_again, mut faults_unless_waiting) = (0, 0, 0);
     for seed in 0..seeds {
-        let race = Race::run(seed, true, Sender::OfFormat1);
+        let race = Race::run(seed, true, Sender::SaysNotInstalled);
         assert_eq!(race.faults, 0, "seed {seed}");
         assert_eq!(race.recorded_tables(), race.tables, "seed {seed}");
         installed += race.installed;
         gated_again += race.gated_again;
-        faults_unless_waiting += Race::run(seed, false, Sender::OfFormat1).faults;
+        faults_unless_waiting += Race::run(seed, false, Sender::SaysNotInstalled).faults;
     }
     println!("{installed} installed, {gated_again} gated again, {faults_unless_waiting} avoided");
     // About as many are gated again as installed, since each undo can set off others.

@@ -3,6 +3,7 @@
 use super::Server;
 use crate::output::Printer;
 use hopcheck_api::Change;
+use hopcheck_client::UndoOptions;
 use hopcheck_model::input::Input;
 use hopcheck_model::{Seq, UndoNote};
 use serde_json::value::RawValue;
@@ -50,6 +51,9 @@ pub struct UndoArgs {
     /// The change is yours, and the switch is as it was. So the inverse needn't be installed
     #[arg(long, conflicts_with = "print")]
     not_installed: bool,
+    /// You will confirm the inverse, so time doesn't end it. That goes without saying if it was said of the change
+    #[arg(long, conflicts_with = "print")]
+    will_confirm: bool,
     /// Print the inverse change instead of recording it
     #[arg(long)]
     print: bool,
@@ -68,8 +72,9 @@ impl UndoArgs {
             let change = RawValue::from_string(inverse.change)?;
             return Ok(printer.either(&change, &change)?);
         }
-        let verdict =
-            client.undo(&self.switch, Seq(self.seq), self.not_installed, self.log.meant()).await?;
+        let options =
+            UndoOptions { not_installed: self.not_installed, will_confirm: self.will_confirm };
+        let verdict = client.undo(&self.switch, Seq(self.seq), options, self.log.meant()).await?;
         note_overtaken(verdict.meta.as_ref().and_then(UndoNote::of).map_or(0, |it| it.overtaken));
         Ok(printer.verdict(&verdict)?)
     }

@@ -34,6 +34,10 @@ pub struct Args {
     /// Record a change only if it is safe, or expected, at its own position
     #[arg(long)]
     if_safe: bool,
+    /// You will confirm or undo each change that is recorded, so none counts as installed because its
+    /// time is over. Give this if you wait. --if-safe with a lineage implies it
+    #[arg(long)]
+    will_confirm: bool,
     /// The whole file is one step
     #[arg(long)]
     atomic: bool,
@@ -61,12 +65,16 @@ impl Args {
         anyhow::ensure!(!is_empty_pipe, "standard input has no changes, so nothing has passed");
         let key = self.key.as_deref().map(Key::new);
         let log = self.log.lineage;
+        // A gated change's lineage is for the `wait`, `confirm` and `undo` that follow.
+        let will_confirm = self.will_confirm || if_safe && log.is_some();
         if dry_run || atomic || steps::begin(&mut input)? {
-            let proposal = Proposal { dry_run, atomic, ungated: !if_safe, deadline, key, log };
+            let proposal =
+                Proposal { dry_run, atomic, ungated: !if_safe, deadline, key, will_confirm, log };
             steps::submit(&client, proposal, input, printer).await?;
         } else {
             let options = SessionOptions {
                 if_safe,
+                will_confirm,
                 deadline,
                 key,
                 log,
