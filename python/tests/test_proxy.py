@@ -134,8 +134,10 @@ def test_ports_follow_gnmi_and_are_in_doubt_without_it(cluster: Cluster, client:
             server.stop(None)
             responses.put(None)
         eventually(lambda: recorded(set(), {"t1", "t2"}))
-    [subscription] = asked[0].subscription
-    assert (subscription.path, subscription.mode) == (path("*"), gnmi.ON_CHANGE)
+    own = path("*", "/subinterfaces/subinterface[index=*]/state/oper-status")
+    subscriptions = [(it.path, it.mode) for it in asked[0].subscription]
+    assert subscriptions == [(path("*"), gnmi.ON_CHANGE), (own, gnmi.ON_CHANGE)]
+    assert asked[0].prefix.origin == "openconfig"
 
 
 def test_forwarding_tables_follow_gnmi_with_a_login(cluster: Cluster, client: Client) -> None:

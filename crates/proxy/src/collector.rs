@@ -6,20 +6,20 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use futures::{StreamExt, TryStreamExt, stream};
 use hopcheck_model::Op;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tonic::{Code, Status};
+use tonic::Status;
 
 use crate::aft::{Aft, Held, Unconfirmed, Written};
 use crate::config::{Aliases, Config};
 use crate::gnmi::{Notification, SubscribeResponse, Target};
-use crate::grpc::{Messages, decode};
 use crate::names::Names;
 use crate::record::{Record, UNREAD};
+use crate::used::TablesInUse;
 
-const RESUBSCRIBE_AFTER: Duration = Duration::from_secs(1);
+const RESYNC_AFTER: Duration = Duration::from_secs(1);
 const LEAST_PAUSE: Duration = Duration::from_millis(1);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const MOST_WITHHELD: usize = 100_000;
@@ -29,6 +29,7 @@ pub struct Collector {
     pub target: Target,
     pub ports: Aliases,
     pub config: Arc<Config>,
+    pub in_use: watch::Receiver<Arc<TablesInUse>>,
 }
 
 /// With its `time_us`.
@@ -56,8 +57,8 @@ struct Told {
 }
 
 impl Collector {
-    pub async fn follow(self) {
-        let (record, mut is_afresh) = (&self.record, false);
+    pub async fn follow(mut self) {
+        let (record, mut is_afresh) = (self.record.clone(), false);
         loop {
             drop(record.settle().await);
             record.set_horizon(Instant::now() - self.config.gnmi_delay(), None);
@@ -65,6 +66,9 @@ impl Collector {
             is_afresh = ended.is_ok();
             let Err(failure) = ended else { continue };
             record.note_doubt();
+            if self.target.has_left_out_paths_for(&failure).await {
+                continue;
+            }
             if record.settle().await.is_ok()
                 && let Some(reading) = record.begin_reading()
                 && record.fail_reading(
@@ -75,7 +79,7 @@ impl Collector {
             {
                 tracing::warn!(switch = %record.switch, problem = failure.message(), "no gNMI subscription");
             }
-            sleep(RESUBSCRIBE_AFTER).await;
+            self.target.back_off(&failure).await;
         }
     }
 
@@ -89,8 +93,10 @@ impl Collector {
         let (record, delay) = (&self.record, self.config.gnmi_delay());
         let (vrfs, ports) = (self.config.vrfs.clone(), self.ports.clone());
         let names = Names { network: record.cluster.network(), vrfs, ports };
-        let aft = Aft::new(record.switch.clone(), names, self.config.gnmi_ignored.clone());
-        let mut responses = self.open_for(&aft).await?;
+        let in_use = || self.in_use.borrow().clone();
+        let aft =
+            Aft::new(record.switch.clone(), names, self.config.gnmi_ignored.clone(), in_use());
+        let mut responses = self.target.subscribe().await?;
         let mut told = Told {
             aft,
             synced_at: None,
@@ -106,21 +112,20 @@ impl Collector {
         let alive_at = Mutex::new(Instant::now());
         let probe = async {
             loop {
-                sleep(delay / 2).await;
-                let asked_at = Instant::now();
-                self.target.probe().await?;
+                sleep(self.config.gnmi_probe_pause()).await;
+                let asked_at = self.target.probe().await?;
                 *alive_at.lock() = asked_at;
             }
         };
         let listen = async {
             let (mut is_quiet, mut listening_since) = (false, Instant::now());
             let mut read_again_at = Instant::now();
-            while told.aft.names.follow(&record.switch, record.cluster.network()) {
+            while told.aft.follow(record.cluster.network(), in_use()) {
                 let pause = if is_quiet { LOOK_EVERY } else { LEAST_PAUSE };
-                let response = timeout(pause, responses.try_next()).await;
+                let response = timeout(pause, responses.next()).await;
                 is_quiet = response.is_err();
                 if let Ok(response) = response {
-                    if !told.handle(decode(&response?.ok_or_else(ended)?)?, delay)? {
+                    if !told.handle(response?, delay)? {
                         break;
                     }
                     listening_since = Instant::now();
@@ -160,30 +165,15 @@ impl Collector {
     }
 
     async fn read_again(&self, told: &mut Told) -> Result<(), Status> {
-        let mut responses = self.open_for(&told.aft).await?;
+        let mut responses = self.target.subscribe().await?;
         loop {
-            let response: SubscribeResponse =
-                decode(&responses.try_next().await?.ok_or_else(ended)?)?;
+            let response = responses.next().await?;
             response.update.iter().for_each(|it| told.unconfirmed.handle_read(it));
             if response.sync_response {
                 told.unconfirmed.finish_reading();
                 return Ok(());
             }
         }
-    }
-
-    async fn open_for(&self, aft: &Aft) -> Result<Messages, Status> {
-        match self.open(&aft.paths(true)).await {
-            Err(refusal) if is_about_a_path(&refusal) => self.open(&aft.paths(false)).await,
-            opened => opened,
-        }
-    }
-
-    /// A switch may send its refusal in place of the first response.
-    async fn open(&self, paths: &[&str]) -> Result<Messages, Status> {
-        let mut responses = self.target.subscribe(paths).await?;
-        let first = responses.try_next().await?;
-        Ok(stream::iter(first.map(Ok)).chain(responses).boxed())
     }
 
     async fn report(&self, told: &mut Told) -> Result<(), Status> {
@@ -235,18 +225,10 @@ impl Collector {
         record.finish_reading(reading, &told.aft.names.network, told.aft.rules().iter(), false);
         told.has_gap = false;
         if !record.is_accepted().await {
-            sleep(RESUBSCRIBE_AFTER).await;
+            sleep(RESYNC_AFTER).await;
         }
         Ok(())
     }
-}
-
-fn ended() -> Status {
-    Status::unavailable("the switch has ended it")
-}
-
-fn is_about_a_path(refusal: &Status) -> bool {
-    matches!(refusal.code(), Code::Unimplemented | Code::NotFound | Code::InvalidArgument)
 }
 
 impl Told {
@@ -315,7 +297,7 @@ impl Told {
             self.unconfirmed.handle_newer(&notification);
         }
         self.has_gap |= self.unconfirmed.take_replaced();
-        self.has_gap |= self.aft.handle(notification).map_err(Status::unimplemented)?;
+        self.has_gap |= self.aft.handle(notification).map_err(Status::failed_precondition)?;
         Ok(())
     }
 }

@@ -146,6 +146,11 @@ impl Config {
         Duration::from_millis(self.gnmi_delay_ms.map_or(1000, NonZeroU16::get).into())
     }
 
+    /// Such a switch is stale by up to this and the delay. SR Linux takes 60 calls a minute, of all its clients.
+    pub(crate) fn gnmi_probe_pause(&self) -> Duration {
+        Duration::from_millis(1250).max(self.gnmi_delay() / 2)
+    }
+
     /// How long a switch may go on with a write after its connection has broken.
     pub(crate) fn late_write(&self) -> Duration {
         Duration::from_millis(self.late_write_ms.unwrap_or(10_000).into())

@@ -1,55 +1,18 @@
 //! As much of gNMI 0.10 as it takes to follow leaves as they change, by the fields' numbers.
 
+mod target;
+
 use std::collections::BTreeMap;
 
 use prost::Message;
-use tonic::Status;
-use tonic::metadata::MetadataMap;
 
-use crate::config::{Config, SwitchConfig, read_text};
-use crate::grpc::{Connection, Messages, Method, encode};
-
-const ON_CHANGE: i32 = 1;
-/// With it each update is a single leaf.
-const PROTO_ENCODING: i32 = 2;
-
-/// A switch's gNMI server.
-pub struct Target {
-    connection: Connection,
-    login: MetadataMap,
-}
-
-impl Target {
-    pub(crate) fn of(switch: &SwitchConfig, config: &Config) -> anyhow::Result<Option<Self>> {
-        let Some(address) = &switch.gnmi else { return Ok(None) };
-        let mut login = MetadataMap::new();
-        if let Some(given) = &config.gnmi_login {
-            login.insert("username", given.username.parse()?);
-            login.insert("password", read_text(&given.password_file)?.trim_end().parse()?);
-        }
-        Ok(Some(Self { connection: Connection::new(address, config.switch_tls.as_ref())?, login }))
-    }
-
-    pub(crate) async fn subscribe(&self, paths: &[&str]) -> Result<Messages, Status> {
-        let on_change =
-            |path: &&str| Subscription { path: Some(Path::parse(path)), mode: ON_CHANGE };
-        let subscriptions = paths.iter().map(on_change).collect();
-        let subscribe = Some(SubscriptionList { subscriptions, encoding: PROTO_ENCODING });
-        let request = encode(&SubscribeRequest { subscribe });
-        self.connection.listen(Method::Subscribe, self.login.clone(), Some(request)).await
-    }
-
-    /// A quiet subscription looks just like one whose cable has been cut.
-    pub(crate) async fn probe(&self) -> Result<(), Status> {
-        let call =
-            self.connection.call(Method::GnmiCapabilities, self.login.clone(), Default::default());
-        call.await.map(drop)
-    }
-}
+pub(crate) use self::target::{Paths, Target};
 
 /// What a notification does to the tree, at a path that includes the notification's prefix.
 pub(crate) enum Edit {
     Delete,
+    /// The deletion that an atomic notification implies at its prefix.
+    Replace,
     /// The `value` is `None` unless it is a scalar.
     Set {
         value: Option<String>,
@@ -80,8 +43,8 @@ impl Notification {
         let Self { prefix, updates, deletes, atomic, .. } = self;
         // The flag has no effect on a notification that only deletes.
         let replaces = atomic && (deletes.is_empty() || !updates.is_empty());
-        let deletes =
-            deletes.into_iter().chain(replaces.then(Path::default)).map(|it| (it, Edit::Delete));
+        let replaced = replaces.then(|| (Path::default(), Edit::Replace));
+        let deletes = deletes.into_iter().map(|it| (it, Edit::Delete)).chain(replaced);
         let sets = updates.into_iter().map(move |Update { path, value, duplicates }| {
             let value = value.and_then(TypedValue::into_text);
             (
@@ -110,7 +73,11 @@ impl Path {
             elems.push(PathElem { name: name.into(), keys: keys.into_iter().collect() });
             text = rest.trim_start_matches(['/', '[']);
         }
-        Self { elems }
+        Self { elems, origin: String::new() }
+    }
+
+    pub(crate) fn first(&self, count: usize) -> Self {
+        Self { elems: self.elems[..count].to_vec(), origin: String::new() }
     }
 }
 
@@ -140,14 +107,30 @@ impl TypedValue {
     }
 }
 
+impl SubscribeRequest {
+    pub(crate) fn for_changes_of(paths: &[&str]) -> Self {
+        const ON_CHANGE: i32 = 1;
+        /// With it each update is a single leaf.
+        const PROTO: i32 = 2;
+        let on_change =
+            |path: &&str| Subscription { path: Some(Path::parse(path)), mode: ON_CHANGE };
+        // With no origin, SR Linux looks the paths up in its own model.
+        let prefix = Some(Path { origin: "openconfig".into(), elems: Vec::new() });
+        let subscriptions = paths.iter().map(on_change).collect();
+        Self { subscribe: Some(SubscriptionList { prefix, subscriptions, encoding: PROTO }) }
+    }
+}
+
 #[derive(Clone, PartialEq, Message)]
-struct SubscribeRequest {
+pub(crate) struct SubscribeRequest {
     #[prost(message, optional, tag = "1")]
     subscribe: Option<SubscriptionList>,
 }
 
 #[derive(Clone, PartialEq, Message)]
 struct SubscriptionList {
+    #[prost(message, optional, tag = "1")]
+    prefix: Option<Path>,
     #[prost(message, repeated, tag = "2")]
     subscriptions: Vec<Subscription>,
     #[prost(int32, tag = "8")]
@@ -169,6 +152,17 @@ pub(crate) struct SubscribeResponse {
     /// The switch has sent all that it had when the subscription began.
     #[prost(bool, tag = "3")]
     pub sync_response: bool,
+    /// Older servers say so in place of ending the call.
+    #[prost(message, optional, tag = "4")]
+    pub error: Option<InlineError>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct InlineError {
+    #[prost(uint32, tag = "1")]
+    code: u32,
+    #[prost(string, tag = "2")]
+    message: String,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -212,13 +206,15 @@ struct TypedValue {
     json_ietf: Option<Vec<u8>>,
 }
 
-#[derive(Clone, PartialEq, Message)]
+#[derive(Clone, PartialEq, Hash, Message)]
 pub struct Path {
+    #[prost(string, tag = "2")]
+    origin: String,
     #[prost(message, repeated, tag = "3")]
     pub(crate) elems: Vec<PathElem>,
 }
 
-#[derive(Clone, PartialEq, Message)]
+#[derive(Clone, PartialEq, Hash, Message)]
 pub(crate) struct PathElem {
     #[prost(string, tag = "1")]
     pub name: String,

@@ -15,7 +15,9 @@ use tonic::codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBuf, Encoder
 use tonic::codegen::http;
 use tonic::metadata::MetadataMap;
 use tonic::transport::server::TcpIncoming;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Identity, Server, ServerTlsConfig};
+use tonic::transport::{
+    Certificate, Channel, ClientTlsConfig, Endpoint, Identity, Server, ServerTlsConfig,
+};
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::config::{TlsFiles, read_text};
@@ -153,7 +155,7 @@ async fn respond<S: Service>(
 
 /// A connection to a P4Runtime server, which is made again whenever a call needs it.
 #[derive(Clone)]
-pub struct Connection(Channel);
+pub struct Connection(Channel, Arc<Endpoint>);
 
 impl Connection {
     pub fn new(address: &str, tls: Option<&TlsFiles>) -> anyhow::Result<Self> {
@@ -171,7 +173,12 @@ impl Connection {
             endpoint = endpoint
                 .tls_config(ClientTlsConfig::new().ca_certificate(authority).identity(identity))?;
         }
-        Ok(Self(endpoint.connect_lazy()))
+        Ok(Self(endpoint.connect_lazy(), endpoint.into()))
+    }
+
+    /// Later calls get a new connection, even if the old one still seems to work.
+    pub(crate) fn redial(&mut self) {
+        self.0 = self.1.connect_lazy();
     }
 
     pub async fn open(

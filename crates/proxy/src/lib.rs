@@ -27,6 +27,7 @@ mod relay;
 pub mod simulated;
 mod switch;
 mod trial;
+mod used;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,7 +36,7 @@ use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use hopcheck_client::Client;
 use hopcheck_model::Verdict;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::cluster::Cluster;
@@ -70,12 +71,13 @@ pub async fn start(
     let mut relays = BTreeMap::<_, Relay>::new();
     let (mut records, mut collectors, mut switches) = (Vec::new(), Vec::new(), Vec::new());
     let shared = Arc::new(switch::Shared::new(config.clone()));
+    let in_use = watch::Sender::default();
     for own in &config.switches {
         let (name, ports) = (&own.name, own.ports.clone());
-        let (record, target) = (
-            Record::new(name.clone(), own.mode.unwrap_or(config.mode), cluster.clone()),
-            gnmi::Target::of(own, &config)?,
-        );
+        let record = Record::new(name.clone(), own.mode.unwrap_or(config.mode), cluster.clone());
+        let paths =
+            if own.address.is_some() { ports::paths() } else { aft::paths(&config.gnmi_ignored) };
+        let target = gnmi::Target::of(own, &config, paths)?;
         records.push(record.clone());
         let Some(address) = &own.address else {
             ensure!(
@@ -84,7 +86,8 @@ pub async fn start(
             );
             let target =
                 target.with_context(|| format!("{name:?} needs an `address` or a `gnmi`"))?;
-            collectors.push(Collector { record, target, ports, config: config.clone() });
+            let (config, in_use) = (config.clone(), in_use.subscribe());
+            collectors.push(Collector { record, target, ports, config, in_use });
             continue;
         };
         let listen =
@@ -107,6 +110,8 @@ pub async fn start(
         if config.is_simulated {
             trial::check_records(&cluster, &config).await?;
         }
+        // A first reading may erase the only routes that show a table to be in use.
+        used::update(&cluster, &in_use).await?;
         let mut following = JoinSet::from_iter(collectors.into_iter().map(Collector::follow));
         let mut recalls = Vec::new();
         for (switch, gnmi) in switches {
@@ -122,6 +127,7 @@ pub async fn start(
             Err(error) = try_join_all(recalls) => Err(error),
             ended = cluster.report_progress(&records) => ended,
             () = lookout.watch() => Ok(()),
+            () = used::follow(&cluster, &in_use) => Ok(()),
         }
     };
     Ok(async move {

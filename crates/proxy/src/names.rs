@@ -28,6 +28,12 @@ impl Names {
         }
     }
 
+    /// What the switch would call one of the network's VRFs.
+    pub fn own_vrf(&self, vrf: &Name) -> Name {
+        let listed = self.vrfs.iter().find(|it| it.1 == vrf);
+        listed.map_or_else(|| vrf.clone(), |it| it.0.as_str().into())
+    }
+
     /// That of a table with no VRFs.
     pub fn default_vrf(&self) -> Option<VrfId> {
         self.network.vrf_id(self.vrfs.get("default").map_or("default", |it| it))

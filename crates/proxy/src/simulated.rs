@@ -155,7 +155,7 @@ impl Switches {
     }
 
     pub fn publish(&self, notification: Notification) {
-        let told = encode(&SubscribeResponse { update: Some(notification), sync_response: false });
+        let told = encode(&SubscribeResponse { update: Some(notification), ..Default::default() });
         let mut telemetry = self.telemetry.lock();
         telemetry.subscribers.retain(|it| it.send(told.clone()).is_ok());
         telemetry.told.push(told);
@@ -167,7 +167,7 @@ impl Switches {
 
     /// Only the subscription with this number gets it, and no reading has it.
     pub fn publish_after_reading(&self, number: usize, notification: Notification) {
-        let told = encode(&SubscribeResponse { update: Some(notification), sync_response: false });
+        let told = encode(&SubscribeResponse { update: Some(notification), ..Default::default() });
         self.telemetry.lock().overtaken.push((number, told));
     }
 
@@ -188,7 +188,7 @@ impl Switches {
         let overtaken = Vec::from_iter(overtaken.map(|it| it.1.clone()));
         let so_far = [
             &telemetry.told[..],
-            &[encode(&SubscribeResponse { update: None, sync_response: true })],
+            &[encode(&SubscribeResponse { sync_response: true, ..Default::default() })],
             &overtaken,
         ]
         .concat();

@@ -31,6 +31,7 @@ const GROUP_LEAVES: &[&str] = &[
     "programmed-id",
     "next-hop-group-name",
     "color",
+    "auto-size",
     "backup-next-hop-group",
     "backup-active",
     "next-hops/next-hop/index",
@@ -84,7 +85,7 @@ impl Key {
             Kind::EgressAcl => "egress ACL",
             Kind::InterfacePolicy => "policy on",
             Kind::InstancePolicy => "policy",
-            Kind::Synced | Kind::OtherTable => "table",
+            Kind::Instance | Kind::Synced | Kind::OtherTable => "table",
         };
         format!("{} {what} {}", self.owner, self.id).trim_end().into()
     }
@@ -218,7 +219,9 @@ impl Meaning<'_> {
             .ports
             .first()
             .ok_or_else(|| Gap::Missing(format!("{} is empty", key.describe())))?;
-        exits.relied_on.extend((backup.is_some() || has_spares).then(|| first.clone()));
+        // EOS says whether a group's backup is active, but never which it is.
+        let has_backup = backup.is_some() || group.get("state/backup-active").is_some();
+        exits.relied_on.extend((has_backup || has_spares).then(|| first.clone()));
         Ok(exits)
     }
 
@@ -236,11 +239,20 @@ impl Meaning<'_> {
         let address = next_hop.get(ADDRESS).and_then(|it| it.parse().ok());
         let address =
             address.ok_or_else(|| Gap::Missing(format!("{} leads nowhere", key.describe())))?;
+        if !is_routable(address) {
+            return Err(unknown(key, &format!("names no interface for {address}")));
+        }
         let owner = next_hop.get("state/network-instance").unwrap_or(&key.owner);
-        let route = self
-            .longest_match(owner, address)
-            .ok_or_else(|| Gap::Missing(format!("{address} has no route")))?;
+        let mut routes = self.routes_around(owner, address);
+        let route = routes.next().ok_or_else(|| Gap::Missing(format!("{address} has no route")))?;
         let entry = self.understood(&route, ROUTE_LEAVES)?;
+        // A neighbour is reached by its subnet's port, whatever route its own packets would take.
+        let is_connected = |it: &Key| origin(&self.tree.entries[it]) == "DIRECTLY_CONNECTED";
+        if !is_connected(&route)
+            && (next_hop.get("state/mac-address").is_some() || routes.any(|it| is_connected(&it)))
+        {
+            return Err(unknown(key, &format!("names no interface for its neighbour {address}")));
+        }
         let group = route.group_of(entry).filter(|_| origin(entry) != "LOCAL");
         let group = group.ok_or_else(|| unknown(&route, "leads to no neighbour"))?;
         let mut exits = self.group(&group, resolutions + 1)?;
@@ -256,27 +268,26 @@ impl Meaning<'_> {
         next_hops.any(|(_, it)| it.get(INTERFACE).is_none() && it.get(ADDRESS).is_some())
     }
 
-    fn longest_match(&self, owner: &Name, address: IpAddr) -> Option<Key> {
+    /// The longest first. A default route isn't one: it holds any address whose own route wasn't sent.
+    fn routes_around(&self, owner: &Name, address: IpAddr) -> impl Iterator<Item = Key> {
         let (family, bits) = Family::split(address);
         let kind = if address.is_ipv4() { Kind::Route4 } else { Kind::Route6 };
-        let key = |length| Key {
+        let key = move |length| Key {
             kind,
             owner: owner.clone(),
             id: Prefix::new(family, bits, length).to_string().into(),
         };
-        (0..=family.width()).rev().map(key).find(|it| self.tree.entries.contains_key(it))
+        (1..=family.width()).rev().map(key).filter(|it| self.tree.entries.contains_key(it))
     }
 
     /// For all that the switch has beside routes.
     pub fn doubts(&self) -> impl Iterator<Item = Op> {
         let entries = self
             .tree
-            .beginning_with(Kind::Synced)
+            .beginning_with(Kind::IngressAcl)
             .filter(|(key, _)| !self.ignored.contains(&key.owner));
-        entries.filter_map(|(key, entry)| {
+        entries.filter_map(|(key, _)| {
             let (on, why) = match key.kind {
-                Kind::Synced if entry.leaves.values().all(|it| it == "true") => return None,
-                Kind::Synced => (None, "the switch says that it has yet to send all its routes"),
                 Kind::IngressAcl => (Some((Stage::In, &key.owner)), "ACLs aren't read by gNMI"),
                 Kind::EgressAcl => (Some((Stage::Out, &key.owner)), "ACLs aren't read by gNMI"),
                 Kind::InterfacePolicy if self.ignored.contains(&key.id) => return None,
@@ -308,8 +319,9 @@ impl Meaning<'_> {
                 leaf.split('/').filter(|it| *it != "state").filter_map(|it| it.split('[').next());
             known.iter().any(|it| it.split('/').eq(steps.clone()))
         };
-        let is_default =
-            |leaf: &str, value: &str| (leaf, value) == ("state/pop-top-label", "false");
+        let is_default = |leaf: &str, value: &str| {
+            matches!((leaf, value), ("state/pop-top-label", "false") | ("state/lsp-name", ""))
+        };
         match entry.leaves.iter().find(|(leaf, value)| !is_known(leaf) && !is_default(leaf, value))
         {
             Some((leaf, _)) => Err(unknown(key, &format!("has `{leaf}`"))),
@@ -329,6 +341,16 @@ fn members(group: &ListEntry) -> (BTreeSet<&str>, bool) {
     };
     let (idle, used): (BTreeSet<_>, _) = indexes.partition(is_idle);
     if used.is_empty() { (idle, false) } else { (used, !idle.is_empty()) }
+}
+
+/// Whether a route can say where the address is. Others mean something only on a link, or stand for a tunnel.
+fn is_routable(address: IpAddr) -> bool {
+    match address {
+        IpAddr::V4(it) => !it.is_link_local() && matches!(it.octets()[0], 1..=126 | 128..=223),
+        IpAddr::V6(it) => {
+            it.segments()[0] != 0 && !it.is_unicast_link_local() && !it.is_multicast()
+        }
+    }
 }
 
 fn origin(route: &ListEntry) -> &str {

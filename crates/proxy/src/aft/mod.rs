@@ -1,30 +1,34 @@
 //! One switch's abstract forwarding tables (AFT), as gNMI has told them, and the rules that they come to.
 //!
-//! The rules are a function of the `tree` alone, whatever order its entries came in.
+//! The rules are a function of the `tree` and of which tables the network uses, whatever order the entries came in.
 
+mod atomic;
 mod meaning;
 mod order;
 #[cfg(test)]
 mod tests;
 mod tree;
 mod unconfirmed;
+mod unsent;
 mod written;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hopcheck_model::{Name, Op, Tables};
+use hopcheck_model::{Name, Network, Op, Tables};
 
 use self::meaning::{Groups, Meaning, premises_of_next_hop};
 pub use self::order::Held;
 use self::tree::{Key, Kind, Tree};
 pub use self::unconfirmed::Unconfirmed;
 pub use self::written::Written;
-use crate::gnmi::{Edit, Notification};
+use crate::gnmi::{Edit, Notification, Paths};
 use crate::names::Names;
-use crate::ports::{Interfaces, OPER_STATUS};
+use crate::ports::{self, Interfaces};
+use crate::used::TablesInUse;
 
 const TABLES: &str = "network-instances/network-instance[name=*]/afts";
+const INSTANCES: &str = "network-instances/network-instance[name=*]/state/type";
 /// What else may alter a packet's path, each with the name by which an operator can leave it out.
 const BINDINGS: [(&str, &str); 3] = [
     ("acl", "acl/interfaces/interface[id=*]/ingress-acl-sets/ingress-acl-set/state/set-name"),
@@ -34,16 +38,23 @@ const BINDINGS: [(&str, &str); 3] = [
         "network-instances/network-instance[name=*]/policy-forwarding/interfaces",
     ),
 ];
-/// Older models lack it, and a switch may refuse a whole subscription for that.
-const INSTANCE_POLICY: (&str, &str) = (
-    "policy-forwarding",
-    "network-instances/network-instance[name=*]/policy-forwarding/state/global-decap-policy",
-);
+const INSTANCE_POLICY: &str =
+    "network-instances/network-instance[name=*]/policy-forwarding/state/global-decap-policy";
+
+pub fn paths(ignored: &BTreeSet<Name>) -> Paths {
+    let mut paths = ports::paths();
+    let bindings = BINDINGS.iter().filter(|(name, _)| !ignored.contains(*name));
+    paths.needed.extend(bindings.map(|it| it.1).chain([TABLES]));
+    paths.optional.extend((!ignored.contains("policy-forwarding")).then_some(INSTANCE_POLICY));
+    paths.optional.extend(ports::limit_paths().chain([INSTANCES]));
+    paths
+}
 
 pub struct Aft {
     pub names: Names,
     switch: Name,
     ignored: Arc<BTreeSet<Name>>,
+    in_use: Arc<TablesInUse>,
     tree: Tree,
     interfaces: Interfaces,
     routes: BTreeMap<Key, Route>,
@@ -69,13 +80,19 @@ struct Route {
 }
 
 impl Aft {
-    pub fn new(switch: Name, names: Names, ignored: Arc<BTreeSet<Name>>) -> Self {
+    pub fn new(
+        switch: Name,
+        names: Names,
+        ignored: Arc<BTreeSet<Name>>,
+        in_use: Arc<TablesInUse>,
+    ) -> Self {
         let (tree, interfaces, routes, users, groups, other_rules, taken, waiting) =
             Default::default();
         Self {
             names,
             switch,
             ignored,
+            in_use,
             tree,
             interfaces,
             routes,
@@ -89,16 +106,18 @@ impl Aft {
         }
     }
 
-    pub fn paths(&self, has_instance_policy: bool) -> Vec<&'static str> {
-        let bindings = BINDINGS.iter().chain(has_instance_policy.then_some(&INSTANCE_POLICY));
-        let bindings = bindings.filter(|(name, _)| !self.ignored.contains(*name));
-        bindings.map(|&(_, path)| path).chain([TABLES, OPER_STATUS]).collect()
+    /// Takes these up, and says whether what the switch has told still comes to the same rules.
+    pub fn follow(&mut self, network: Arc<Network>, in_use: Arc<TablesInUse>) -> bool {
+        let is_alike =
+            Arc::ptr_eq(&in_use, &self.in_use) || self.doubts(&in_use) == self.doubts(&self.in_use);
+        self.in_use = in_use;
+        self.names.follow(&self.switch, network) && is_alike
     }
 
     /// Says whether the switch has left out states that it had before this.
     pub fn handle(&mut self, notification: Notification) -> Result<bool, &'static str> {
         let mut has_gap = false;
-        for (path, edit) in notification.into_edits() {
+        for (path, edit) in atomic::edits(notification) {
             let is_of_a_port = self.interfaces.handle(&path, &edit);
             let matters = is_of_a_port | self.tree.handle(&path, &edit)?;
             self.has_whole_change |= is_of_a_port;
@@ -122,10 +141,9 @@ impl Aft {
             _ => self.waiting.contains(&key) && self.tree.is_new(&key) && !next.atomic,
         };
         is_waiting
-            && next
-                .clone()
-                .into_edits()
-                .all(|(path, _)| tree::entry_at(&path).is_some_and(is_a_part))
+            && atomic::edits(next.clone())
+                .iter()
+                .all(|(path, _)| tree::entry_at(path).is_some_and(is_a_part))
     }
 
     /// The part of [`Self::take_change`] for the routes that still lack a part. It depends on no other.
@@ -146,7 +164,8 @@ impl Aft {
         self.has_whole_change = false;
         self.tree.added.clear();
         let ports = self.interfaces.rules(&self.switch, &self.names);
-        let mut after = Vec::from_iter(self.meaning().doubts().chain(ports).chain(self.premises()));
+        let mut after = self.doubts(&self.in_use);
+        after.extend(ports.into_iter().chain(self.premises()));
         let mut before = std::mem::replace(&mut self.other_rules, after.clone());
         for (key, rules) in std::mem::take(&mut self.taken) {
             before.extend(rules);
@@ -159,6 +178,12 @@ impl Aft {
     pub fn rules(&self) -> Vec<Op> {
         let own = self.groups.keys().chain(self.routes.keys()).flat_map(|it| self.rules_of(it));
         own.chain(self.other_rules.iter().cloned()).collect()
+    }
+
+    fn doubts(&self, in_use: &TablesInUse) -> Vec<Op> {
+        let meaning = self.meaning();
+        let limits = self.interfaces.limits(&self.switch, &self.names, |it| in_use.has_family(it));
+        meaning.doubts().chain(meaning.unsent_tables(in_use)).chain(limits).collect()
     }
 
     fn premises(&self) -> impl Iterator<Item = Op> {
@@ -188,7 +213,7 @@ impl Aft {
         if !others.is_empty() {
             self.resolves_addresses = self.meaning().resolves_addresses();
         }
-        self.has_whole_change |= others.iter().any(|it| it.kind >= Kind::Synced);
+        self.has_whole_change |= others.iter().any(|it| it.kind >= Kind::Instance);
         let may_alter_any = !others.is_empty() || self.resolves_addresses && !routes.is_empty();
         routes.retain(|it| !self.ignored.contains(&it.owner));
         let mut groups =

@@ -1,4 +1,6 @@
-use hopcheck_model::{Action, Hook, PortSet, Unmodelled, VrfId, json};
+mod vendors;
+
+use hopcheck_model::{Action, Family, Hook, PortSet, Prefix, Unmodelled, VrfId, json};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 
@@ -24,6 +26,10 @@ fn next_hop(index: &str, leaves: Leaves) -> Notification {
     Notification::of(&format!("{AFTS}/next-hops/next-hop[index={index}]"), leaves)
 }
 
+fn synced(leaves: Leaves) -> Notification {
+    Notification::of(&format!("{AFTS}/state-synced"), leaves)
+}
+
 fn delete(path: &str) -> Notification {
     Notification { deletes: vec![Path::parse(path)], ..Notification::default() }
 }
@@ -33,12 +39,22 @@ struct Followed(Aft, Tables);
 
 impl Followed {
     fn new() -> Self {
+        Self::among(&[])
+    }
+
+    /// In a network that has routes in these tables.
+    fn among(in_use: &[(&str, Family)]) -> Self {
+        let in_use = TablesInUse(in_use.iter().map(|&(vrf, it)| (vrf.into(), it)).collect());
         let network = r#"{"switches": [{"name": "s", "edge_ports": ["a", "b"]}, {"name": "t"}],
             "links": [["s", "link", "t", "link"]], "vrfs": ["default", "blue"]}"#;
         let (network, (vrfs, ports)) =
             (json::parse_network(network.as_bytes()).unwrap().into(), Default::default());
-        let aft =
-            Aft::new("s".into(), Names { network, vrfs, ports }, Arc::new(["mgmt".into()].into()));
+        let aft = Aft::new(
+            "s".into(),
+            Names { network, vrfs, ports },
+            Arc::new(["mgmt".into()].into()),
+            in_use.into(),
+        );
         let mut followed = Self(aft, Tables::default());
         followed.tell(PORTS.map(|it| Notification::of_port(it, true)));
         followed
@@ -50,9 +66,27 @@ impl Followed {
         assert_eq!(self.1, Tables::from_iter(&self.0.rules()), "a resync would differ");
     }
 
+    /// It routes [`DST`] by group 1 to `a`, and its group 2 leads to `b`.
+    fn routing(mut self) -> Self {
+        self.tell([next_hop("0", &[(OUT, "a")]), group("1", &[(MEMBERS[0], "1")])]);
+        self.tell([next_hop("1", &[(OUT, "b")]), group("2", &[(MEMBERS[1], "1")])]);
+        self.tell([route(DST, &[("state/prefix", DST), (VIA, "1")])]);
+        self
+    }
+
+    fn doubts(&self) -> Vec<&str> {
+        self.1.unmodelled.keys().map(Name::as_str).collect()
+    }
+
     fn fate(&self, dst: &str) -> String {
         let (tables, dst) = (&self.1, dst.parse().unwrap());
-        let is_its = |it: &Unmodelled| it.matching.dst.is_none_or(|it| it.enclosing() == dst);
+        let is_its = |it: &Unmodelled| {
+            let is_wider = !matches!(it.hook, Some(Hook::Route { .. }))
+                || !tables.routes.contains_key(&(VrfId(0), dst));
+            let fits = |own: Prefix| own == dst || is_wider && own.covers(dst);
+            it.matching.dst.is_none_or(|it| fits(it.enclosing()))
+                && it.matching.vrf.is_none_or(|it| it == VrfId(0))
+        };
         let listed = |ports: &PortSet| Vec::from_iter(ports.iter()).join(" ");
         let doubt = tables.unmodelled.values().find(|it| is_its(it));
         match (doubt.map(|it| &it.hook), tables.routes.get(&(VrfId(0), dst))) {
@@ -164,13 +198,13 @@ fn each_feature_is_modelled_as_specified_or_not_at_all() {
             "none",
             vec![delete(&format!("{AFTS}/ipv4-unicast/ipv4-entry[prefix={DST}]/state/prefix"))],
         ),
-        ("none", vec![delete("network-instances/network-instance[name=*]")]),
+        ("unmodelled", vec![delete("network-instances/network-instance[name=*]")]),
+        ("a", vec![table("nexthop-ecmp-counters", ("state/nexthop-ecmp-sets", "1"))]),
+        ("a", vec![group("1", &[(MEMBERS[0], "1"), ("state/auto-size", "true")])]),
+        ("a", vec![route(DST, &[("state/counters/packets-forwarded", "7")])]),
     ];
     for (index, (fate, notifications)) in cases.into_iter().enumerate() {
-        let mut switch = Followed::new();
-        switch.tell([next_hop("0", &[(OUT, "a")]), group("1", &[(MEMBERS[0], "1")])]);
-        switch.tell([next_hop("1", &[(OUT, "b")]), group("2", &[(MEMBERS[1], "1")])]);
-        switch.tell([route(DST, &[("state/prefix", DST), (VIA, "1")])]);
+        let mut switch = Followed::new().routing();
         notifications.into_iter().for_each(|it| switch.tell([it]));
         assert_eq!(switch.fate(DST), fate, "case {index}");
     }
@@ -183,6 +217,7 @@ fn changes_in_any_order_add_up_to_what_the_switch_has() {
     let mut modelled = 0;
     for seed in 0..300 {
         let (mut rng, mut switch) = (ChaCha8Rng::seed_from_u64(seed), Followed::new());
+        switch.tell([synced(&[("state/ipv4-unicast", "true"), ("state/ipv6-unicast", "true")])]);
         let (mut routes, mut next_hops) = ([None; 3], [None; 3]);
         let mut groups: [Vec<usize>; 3] = Default::default();
         for _ in 0..60 {

@@ -9,7 +9,8 @@ use crate::gnmi::{Edit, Path, PathElem};
 const MOST_ENTRIES: usize = 4_000_000;
 const MOST_LEAVES: usize = 4096;
 /// Under `afts`, these alter no IP packet's path. One gets a label only from a next hop, which is unmodelled.
-const HARMLESS_TABLES: [&str; 4] = ["aft-summaries", "counters", "ethernet", "mpls"];
+const HARMLESS_TABLES: [&str; 5] =
+    ["aft-summaries", "counters", "ethernet", "mpls", "nexthop-ecmp-counters"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -18,8 +19,9 @@ pub enum Kind {
     NextHop,
     Group,
     BackupActivation,
-    // Each from here on casts doubt on a whole port or switch.
+    Instance,
     Synced,
+    // Each from here on casts doubt on a whole port or switch.
     IngressAcl,
     EgressAcl,
     InterfacePolicy,
@@ -28,7 +30,7 @@ pub enum Kind {
 }
 
 /// Where each kind is. A `[]` marks a list, and `*` is any table that no earlier line has.
-const PLACES: [(Kind, &str); 11] = [
+const PLACES: [(Kind, &str); 12] = [
     (Kind::Route4, "network-instances/network-instance[]/afts/ipv4-unicast/ipv4-entry[]"),
     (Kind::Route6, "network-instances/network-instance[]/afts/ipv6-unicast/ipv6-entry[]"),
     (Kind::NextHop, "network-instances/network-instance[]/afts/next-hops/next-hop[]"),
@@ -37,6 +39,7 @@ const PLACES: [(Kind, &str); 11] = [
         Kind::BackupActivation,
         "network-instances/network-instance[]/afts/backup-activations/backup-activation[]",
     ),
+    (Kind::Instance, "network-instances/network-instance[]/state/type"),
     (Kind::Synced, "network-instances/network-instance[]/afts/state-synced"),
     (Kind::OtherTable, "network-instances/network-instance[]/afts/*"),
     (
@@ -73,6 +76,8 @@ pub struct Tree {
     pub touched: BTreeSet<Key>,
     /// Likewise, those that have been written while they didn't exist.
     pub added: BTreeSet<Key>,
+    /// The network instances that have had an entry of a kind, since that table was last deleted as a whole.
+    streamed: BTreeSet<(Kind, Name)>,
 }
 
 /// A path, held against the place of one kind.
@@ -95,16 +100,32 @@ impl Tree {
         self.entries.range(Key { kind, owner: Name::default(), id: Name::default() }..)
     }
 
+    /// The network instances for which the switch has shown that it tells of this kind.
+    pub fn streaming(&self, kind: Kind) -> impl Iterator<Item = &Name> {
+        let from = self.streamed.range((kind, Name::default())..);
+        from.take_while(move |it| it.0 == kind).map(|it| &it.1)
+    }
+
+    pub fn streams(&self, kind: Kind, instance: &Name) -> bool {
+        self.streamed.contains(&(kind, instance.clone()))
+    }
+
     pub fn is_new(&self, key: &Key) -> bool {
         !self.entries.contains_key(key) || self.added.contains(key)
     }
 
     /// Says whether the path bears on forwarding.
     pub fn handle(&mut self, path: &Path, edit: &Edit) -> Result<bool, &'static str> {
-        if path.elems.iter().any(|it| it.name == "counters") {
+        if is_of_counters(path) {
             return Ok(false);
         }
         let mut places = places_of(path);
+        if matches!(edit, Edit::Replace) && is_above_entries(path) {
+            return match places.any(|(kind, it)| self.keys_at(kind, &it).next().is_some()) {
+                true => Err("an atomic notification for a whole table leaves out some entries"),
+                false => Ok(false),
+            };
+        }
         let Edit::Set { value, is_atomic, .. } = edit else {
             return Ok(places.map(|(kind, located)| self.delete(kind, &located)).count() > 0);
         };
@@ -118,6 +139,7 @@ impl Tree {
         }
         if entry.leaves.is_empty() {
             self.added.insert(key.clone());
+            self.streamed.insert((kind, key.owner.clone()));
         }
         entry.leaves.insert(leaf_name(rest), value.as_deref().unwrap_or("?").into());
         entry.is_atomic = *is_atomic;
@@ -125,18 +147,27 @@ impl Tree {
         Ok(true)
     }
 
-    fn delete(&mut self, kind: Kind, Located { keys: [owner, id], rest }: &Located) {
+    fn keys_at(&self, kind: Kind, located: &Located) -> impl Iterator<Item = &Key> {
+        let [owner, id] = located.keys.clone();
+        let [first_owner, first_id] = located.keys.clone().map(Option::unwrap_or_default);
         let fits = |wanted: &Option<Name>, own: &Name| wanted.as_ref().is_none_or(|it| it == own);
-        let keys = match owner.clone().zip(id.clone()) {
-            Some((owner, id)) => vec![Key { kind, owner, id }],
-            None => {
-                (self.beginning_with(kind).map(|(key, _)| key).take_while(|it| it.kind == kind))
-                    .filter(|it| fits(owner, &it.owner) && fits(id, &it.id))
-                    .cloned()
-                    .collect()
-            }
-        };
-        let rest = rest.unwrap_or_default();
+        let only_id = owner.as_ref().and(id.clone());
+        let id_from = if owner.is_some() { first_id } else { Name::default() };
+        let from = self.entries.range(Key { kind, owner: first_owner, id: id_from }..);
+        (from.map(|(key, _)| key))
+            .take_while(move |it| {
+                it.kind == kind && fits(&owner, &it.owner) && fits(&only_id, &it.id)
+            })
+            .filter(move |it| fits(&id, &it.id))
+    }
+
+    fn delete(&mut self, kind: Kind, located: &Located) {
+        let keys = Vec::from_iter(self.keys_at(kind, located).cloned());
+        if located.rest.is_none() {
+            let is_within = |own: &Name| located.keys[0].as_ref().is_none_or(|it| it == own);
+            self.streamed.retain(|(own, owner)| *own != kind || !is_within(owner));
+        }
+        let rest = located.rest.unwrap_or_default();
         for key in keys {
             let Some(entry) = self.entries.get_mut(&key) else { continue };
             let before = entry.leaves.len();
@@ -161,6 +192,20 @@ impl<'a> Located<'a> {
 pub fn entry_at(path: &Path) -> Option<Key> {
     let (kind, located) = places_of(path).next()?;
     Some(located.within(kind)?.0)
+}
+
+/// How many of the path's steps lead to the entry that it lies in.
+pub fn depth_of_entry(path: &Path) -> Option<usize> {
+    let (kind, located) = places_of(path).next()?;
+    Some(path.elems.len() - located.within(kind)?.1.len())
+}
+
+pub fn is_of_counters(path: &Path) -> bool {
+    path.elems.iter().any(|it| it.name == "counters")
+}
+
+pub fn is_above_entries(path: &Path) -> bool {
+    places_of(path).next().is_some_and(|(_, it)| it.rest.is_none())
 }
 
 fn places_of(path: &Path) -> impl Iterator<Item = (Kind, Located<'_>)> {

@@ -18,11 +18,11 @@ pub struct Written(BTreeMap<Vec<String>, Option<String>>);
 pub(super) fn edits_of(
     notification: &Notification,
 ) -> impl Iterator<Item = (Vec<String>, Option<String>)> {
-    notification.clone().into_edits().map(|(path, edit)| {
+    super::atomic::edits(notification.clone()).into_iter().map(|(path, edit)| {
         let steps = path.elems.iter().flat_map(|it| [Some(it.name.clone()), it.key()]);
         let value = match edit {
             Edit::Set { value, .. } => Some(value.unwrap_or_default()),
-            Edit::Delete => None,
+            Edit::Delete | Edit::Replace => None,
         };
         (Vec::from_iter(steps.flatten()), value)
     })

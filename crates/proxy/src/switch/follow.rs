@@ -26,6 +26,8 @@ use crate::record::UNREAD;
 /// Finds what was written past the proxy.
 const COMPARE_EVERY: Duration = Duration::from_secs(300);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// A switch may drop one call, and answer the next.
+const PROBE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const PAUSES: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_secs(4);
 
 impl Switch {
@@ -94,14 +96,17 @@ impl Switch {
 
     /// A switch that loses power closes no connection. Any answer will do.
     async fn probe(&self) {
+        let request = encode(&p4::AnyRequest { device_id: self.device_id });
+        let call =
+            || self.connection.call(Method::Capabilities, Default::default(), request.clone());
         loop {
             sleep(PROBE_EVERY).await;
-            let request = encode(&p4::AnyRequest { device_id: self.device_id });
-            let mut call =
-                pin!(self.connection.call(Method::Capabilities, Default::default(), request));
-            if timeout(PROBE_EVERY, &mut call).await.is_err() {
+            let mut asked = pin!(call());
+            if timeout(PROBE_EVERY, &mut asked).await.is_err() {
                 let _silent = self.record.lapse();
-                drop(call.await);
+                while timeout(PROBE_AGAIN_AFTER, &mut asked).await.is_err() {
+                    asked.set(call());
+                }
             }
         }
     }

@@ -143,6 +143,16 @@ fn skipped_states_leave_a_gap_and_a_switch_is_blind_while_silent_and_unmodelled_
     assert!(fabric.changes(5)[3..].iter().all(|it| it["ops"][1]["op"] == "set_unmodelled"));
 }
 
+#[test]
+fn a_family_that_a_switch_does_not_stream_is_in_doubt_once_the_network_routes_it() {
+    let fabric = Fabric::new();
+    let shown = || fabric.cluster.run("show", &["tor1"], "").exits(0).stdout;
+    assert!(!shown().contains("ipv6-unicast"));
+    let ops = [harness::route("2001:db8::/32", &["h"])];
+    fabric.cluster.submit(&json!({"switch": "tor2", "seq": 1, "ops": ops}).to_string());
+    eventually("it is in doubt", || shown().contains("ipv6-unicast").then_some(()));
+}
+
 /// So many milliseconds later than another.
 fn after(first: &Notification, ms: i64, notification: Notification) -> Notification {
     Notification { timestamp_ns: first.timestamp_ns + ms * 1_000_000, ..notification }
