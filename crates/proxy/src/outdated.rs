@@ -79,13 +79,16 @@ impl<'a> Lookout<'a> {
         told_within: Duration,
     ) -> anyhow::Result<Self> {
         let records = records.iter().map(|it| (&it.switch, it)).collect();
-        Ok(Self {
-            cluster,
-            records,
-            last: status(cluster).await?,
-            foreign: HashMap::default(),
-            told_within,
-        })
+        let last = status(cluster).await?;
+        let lookout = Self { cluster, records, last, foreign: HashMap::default(), told_within };
+        lookout.note_restored();
+        Ok(lookout)
+    }
+
+    fn note_restored(&self) {
+        let restored = self.last.blind_spots.iter().filter(|it| it.cause == "restored");
+        let restored = HashSet::from_iter(restored.map(|it| &it.switch));
+        self.records.iter().for_each(|(name, record)| record.set_restored(restored.contains(name)));
     }
 
     pub async fn watch(mut self) {
@@ -117,6 +120,7 @@ impl<'a> Lookout<'a> {
 
     async fn compare(&mut self) -> anyhow::Result<()> {
         let before = std::mem::replace(&mut self.last, status(self.cluster).await?);
+        self.note_restored();
         let lineage = |it: &Status| (it.founded_us, it.restores.clone());
         if lineage(&self.last) != lineage(&before) {
             self.records.values().for_each(|it| it.note_outdated());

@@ -86,6 +86,8 @@ struct State {
     reported_at: Option<Instant>,
     /// The switch may have had tables that no report tells of, since the record was last complete.
     has_missed: bool,
+    /// The log has been restored, and only its date shows the cluster that a resync wasn't read before that.
+    is_restored: bool,
 }
 
 /// The switch had come no further than `seq` until this moment, or this timestamp if that is earlier.
@@ -228,6 +230,10 @@ impl Record {
     /// The switch may have had tables that no report will tell of. Call this while the record isn't complete.
     pub fn note_missed(&self) {
         self.state.lock().has_missed = true;
+    }
+
+    pub fn set_restored(&self, is_restored: bool) {
+        self.state.lock().is_restored = is_restored;
     }
 
     pub fn is_outdated(&self) -> bool {
@@ -457,12 +463,14 @@ impl Record {
         state.is_outdated = !state.is_seq_checked;
         // A skipped number tells the cluster that the tables since the last progress report aren't known,
         // and it calls the resync `unchecked`.
-        state.last_seq.0 += u64::from(state.horizon.is_some() || state.has_missed);
+        state.last_seq.0 +=
+            u64::from(state.horizon.is_some() || state.has_missed || state.is_restored);
         let expected = std::mem::take(&mut state.expected);
         let expect = to_raw_value(&Vec::from_iter(expected.iter().map(|it| Json(network, it))));
         let expect = expect.as_deref().ok().filter(|_| !expected.is_empty());
         let line = Line { resync: true, expect, ..self.line(network, &ops, Note::Proxy("resync")) };
-        self.send_report(state, line);
+        let time_us = self.cluster.time_us(Instant::now()).filter(|_| state.is_restored);
+        self.send_report(state, Line { time_us, ..line });
     }
 
     /// A time would vouch for the tables until then, so there is none while they have long been unknown.
