@@ -21,12 +21,13 @@ use hopcheck_model::{
 };
 use hopcheck_oracle::Oracle;
 
+use super::accepted::{Accepted, Lapsed, Overlap, Suspended, tidy};
 use super::audits::{lacks_a_live_port, lacks_a_route, reach_of};
 use super::classes::{Class, Classes};
-use super::debts::{
-    Accepted, Debts, Headers, Lapsed, Overlap, Part, Suspended, fields_of, other_fields, tidy,
-};
+use super::debts::Debts;
+use super::headers::{Headers, fields_of, other_fields};
 use super::older::{self, Candidate};
+use super::owed::Part;
 use super::ranges::{destinations, difference, host_of, intersection, prefixes, union};
 use super::shuts::{Ports, Shut};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};

@@ -14,9 +14,11 @@ use hopcheck_model::{
     End, Expect, Fault, Header, Key, KeyRange, Kind, Match, Moment, Name, Scope, Violation,
 };
 
+use super::accepted::Accepted;
 use super::claims::Claims;
-use super::debts::{Accepted, Demand, Headers, Owed, Part, step_of};
+use super::headers::Headers;
 use super::hidden::route_over;
+use super::owed::{Demand, Owed, Part, step_of};
 use super::ranges::{destinations, difference, intersection, union};
 use super::{Found, LOST, Origin, stand_in};
 use crate::alerts::SHOWN_ADDRESSES;

@@ -22,8 +22,9 @@ use hopcheck_model::{
 };
 
 use super::claims::{Claims, Handling, diverts};
-use super::debts::{Debts, fields_of};
+use super::debts::Debts;
 use super::denials::may_deny;
+use super::headers::fields_of;
 use super::moves::Moves;
 use super::owing::Occasion;
 use super::ranges::{destinations, difference, intersection, prefixes, union};

@@ -14,7 +14,8 @@ use hopcheck_model::{
 };
 
 use super::claims::{Claims, Handling};
-use super::debts::{Debts, Headers, fields_of};
+use super::debts::Debts;
+use super::headers::{Headers, fields_of};
 use super::moves::{FilterMove, Moves, Route};
 use super::ranges::{RangeMap, destinations, difference, intersection, prefixes, union};
 use super::stand_in;

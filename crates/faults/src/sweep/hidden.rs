@@ -10,8 +10,9 @@ use std::collections::BTreeMap;
 use hopcheck_model::{KeyRange, Name, Network, Prefix, Scope};
 
 use super::claims::{Claims, Handling};
-use super::debts::{Debts, Names, Part};
+use super::debts::Debts;
 use super::moves::{Route, RouteMove, leads_on};
+use super::owed::{Names, Part};
 use super::ranges::{RangeMap, destinations, difference, outside, prefixes, union};
 
 /// A shard remembers so many unused prefixes, the widest. Each route that is set may cut one up.

@@ -17,7 +17,7 @@ use hopcheck_model::{
     Tables, Violation,
 };
 
-use super::debts::{Accepted, Lapsed, Suspended};
+use super::accepted::{Accepted, Lapsed, Suspended};
 use super::ranges::{difference, intersection, union};
 use super::supply::{Source, Supplier, Unsupplied};
 use super::{Sweep, stand_in};

@@ -11,6 +11,7 @@
 //! | module | job |
 //! |---|---|
 //! | `debts` | what is remembered from one sweep to the next |
+//! | `owed`, `accepted`, `inherited` | its parts: what is owed, was expected, and comes from a lost log |
 //! | `shard` | the order of work for one shard |
 //! | `claims`, `hidden` | which destinations a switch has as its own, or had before an unmodelled route |
 //! | `moves` | what each step did on its own switches |
@@ -18,15 +19,17 @@
 //! | `owing`, `leaks`, `payment` | what that leaves owed, and what retires or pays it |
 //! | `ahead`, `restored` | what is owed before a sweep has said so, and retired since a restore |
 //! | `denials` | which losses go on counting behind a deny |
+//! | `expected` | the order of work for what was expected |
 //! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
 //! | `shuts` | which of those were expected only until a link is back |
 //! | `lapses` | which of many are expected again after an overlap |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
 //! | `unseen` | which switches their sources have lost sight of |
 //! | `lookback` | which destinations were broken before |
-//! | `supply`, `ranges` | reading tables and steps; sets of destinations |
+//! | `supply`, `ranges`, `headers` | reading tables and steps; sets of destinations and of headers |
 
 mod acceptance;
+mod accepted;
 mod ahead;
 mod audits;
 mod claims;
@@ -34,12 +37,16 @@ mod classes;
 mod debts;
 mod deliveries;
 mod denials;
+mod expected;
+mod headers;
 mod hidden;
+mod inherited;
 mod lapses;
 mod leaks;
 mod lookback;
 mod moves;
 mod older;
+mod owed;
 mod owing;
 mod payment;
 mod ranges;
@@ -432,8 +439,8 @@ impl Found {
             let cause = found.fault.cause.clone();
             let origin = match &found.origin {
                 Origin::Cause => (None, Some(cause)),
-                Origin::Owed(since) => (Some(debts::step_of(since)), None),
-                Origin::Gained(since, _) => (Some(debts::step_of(since)), Some(cause)),
+                Origin::Owed(since) => (Some(owed::step_of(since)), None),
+                Origin::Gained(since, _) => (Some(owed::step_of(since)), Some(cause)),
             };
             let key = (origin, kind, intent.cloned());
             if let Some(known) = merged.remove(&key) {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use hopcheck_engine::Engine;
 use hopcheck_model::{Fault, Header, Position, Scope};
 
-use super::debts::Headers;
+use super::headers::Headers;
 use super::ranges::{difference, union};
 use super::stand_in;
 use super::supply::{Source, Supplier, Unsupplied, Window};

@@ -8,7 +8,8 @@ use hopcheck_engine::Engine;
 use hopcheck_model::{Key, KeyRange, Match, Scope};
 
 use super::claims::Claims;
-use super::debts::{Demand, Owed, Part, fields_of, other_fields};
+use super::headers::{fields_of, other_fields};
+use super::owed::{Demand, Owed, Part};
 use super::ranges::{destinations, intersection, prefixes, union};
 use super::stand_in;
 

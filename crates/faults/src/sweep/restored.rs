@@ -10,7 +10,8 @@ use hopcheck_cluster::message::Restore;
 use hopcheck_model::{KeyRange, Match, Name, Position, Scope, SwitchId};
 use serde::{Deserialize, Serialize};
 
-use super::debts::{Headers, Owed, Retirement};
+use super::headers::Headers;
+use super::owed::{Owed, Retirement};
 use super::owing::Occasion;
 use super::ranges::{as_prefixes, difference, intersection};
 

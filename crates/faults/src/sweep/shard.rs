@@ -1,35 +1,24 @@
 //! Sweeps one shard: goes through the steps since the last sweep, and then audits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hopcheck_model::{
-    Edit, Expect, Footprint, Header, Key, KeyRange, Match, Moment, Network, Position, Scope,
-    SwitchId, VrfId,
-};
+use hopcheck_model::{KeyRange, Match, Moment, Network, Position, Scope, SwitchId, VrfId};
 
-use super::acceptance::{Acceptances, Expectation, corners, header_in};
-use super::audits::{self, Agenda, Gain};
+use super::audits::{Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
-use super::debts::{Accepted, Debts, Demand, Headers, Owed, fields_of, tidy};
 use super::deliveries::{Nominations, Said};
 use super::denials::{self, Denials};
+use super::expected::{Audited, Expected};
 use super::leaks::Leaks;
 use super::moves::{Moves, Survey, Switches};
+use super::owed::{Demand, Owed};
 use super::owing::{Account, Occasion};
 use super::ranges::{RangeMap, destinations, difference, intersection, outside, union};
-use super::shuts::shut_by;
 use super::supply::{Source, Supplier, Unsupplied, Window};
 use super::unseen::{self, Unseen};
-use super::{Sweep, Swept, Witnessed, hidden, payment};
+use super::{Debts, Sweep, Swept, hidden, payment};
 use crate::moments::moment_of;
-
-/// An audit has one witness for each root cause. If that was expected, the next audit shows
-/// another. Whatever is left after so many counts as unexpected.
-const MOST_AUDITS: usize = 6;
-/// So many headers are followed for what a step lost everywhere. So many of the newest witnesses of
-/// filters are tried on as many rewritten destinations.
-const MOST_DERIVED: usize = 8;
 
 /// What the steps since the last sweep have done.
 #[derive(Default)]
@@ -38,21 +27,14 @@ struct Past {
     nominations: Nominations,
     unseen: Vec<Unseen>,
     denials: Denials,
-    /// Those of the verdicts, and the like for each filter that their steps altered.
-    witnesses: Vec<Witnessed>,
-    /// Those of them that a filter tells from the other headers of their destinations.
-    filtered: Vec<Witnessed>,
     /// What each step moved that brought a black hole or a loop.
     harmed: Vec<Scope>,
-    expectations: Vec<Expectation>,
+    expected: Expected,
     /// What a switch has come to claim, and what it had claimed before but lost for a while.
     gained: RangeMap<Arc<Moment>>,
     interrupted: RangeMap<()>,
     /// Where a filter has stopped diverting packets.
     undiverted: Vec<(Arc<Moment>, SwitchId, Match)>,
-    /// Where routes were altered, and where anything may have been.
-    rerouted: Vec<KeyRange>,
-    touched: Vec<KeyRange>,
 }
 
 pub(super) async fn sweep(
@@ -75,8 +57,6 @@ pub(super) async fn sweep(
     if !said.is_empty() {
         past = Past::read(sweep, source, &window, (&said, &claims)).await?;
     }
-    past.expectations.iter_mut().for_each(|it| it.extend_to(&claims.rewritten, network));
-    past.translate_witnesses(&claims, &sweep.debts.accepted);
 
     let claimed = union(claims.by_switch.values());
     let (hidden, unused) = std::mem::take(&mut past.account.hidden).close();
@@ -114,52 +94,26 @@ pub(super) async fn sweep(
     let fenced = Vec::from_iter(fenced.chain(denied.iter().cloned()));
     claims.fragile_matches.extend(fenced.iter().flat_map(|it| it.matches_in(&scope)));
 
-    let (mut accepted, mut suspended) =
-        (sweep.debts.accepted.clone(), sweep.debts.suspended.clone());
-    let sets = accepted.iter_mut().map(|it| &mut it.headers);
-    for Headers { within, .. } in sets.chain(suspended.iter_mut().map(|it| &mut it.headers)) {
-        *within = intersection(within, &own);
-    }
-    let lapsed = sweep.debts.lapsed.iter().filter_map(|it| it.within(&scope));
-    let old = (tidy(accepted), suspended, lapsed.collect());
     let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_empty()).map(Owed::scope));
     let wanted =
         union(unpaid.iter().chain([&claims.fragile]).chain(fenced.iter().map(|it| &it.within)));
     let unwanted = hidden::unwanted(&unused, (&claims, &all_claimed), &wanted, network);
-    let mut acceptances =
-        Acceptances::new((&window, from), old, past.expectations, &past.witnesses, wanted);
-    acceptances.recall(&sweep.debts, &own);
-    let (rerouted, touched) =
-        (past.rerouted.into_iter().collect(), past.touched.into_iter().collect());
-    acceptances.update(source, &rerouted, &touched).await?;
-    let retracted = owed.iter().filter(|it| sweep.retractions.contains(&it.since.position));
-    acceptances.end_provisional(&claimed, &union(&Vec::from_iter(retracted.map(Owed::scope))));
-    let excused = acceptances.review_lapses(sweep, source).await?;
-
-    let mut audits_left = MOST_AUDITS;
-    let findings = loop {
-        acceptances.end_shuts(|link| claims.is_live(link, network));
-        let accepted = tidy(acceptances.current.iter().chain(&excused).cloned());
-        let agenda = Agenda {
-            scope: &scope,
-            claims: &claims,
-            owed: &owed,
-            fenced: &fenced,
-            gains: &gains,
-            harmed: &past.harmed,
-            watches: &sweep.watches,
-            waivers: &sweep.waivers,
-            accepted: &accepted,
-            unwanted: &unwanted,
-        };
-        let findings = audits::audit(&mut engine, &agenda);
-        audits_left -= 1;
-        let shown = findings.standing.iter().chain(&findings.waived);
-        let shown = shown.filter_map(|it| it.witness.header.resolve(network)).collect();
-        if audits_left == 0 || !acceptances.explain(source, shown).await? {
-            break findings;
-        }
+    let agenda = Agenda {
+        scope: &scope,
+        claims: &claims,
+        owed: &owed,
+        fenced: &fenced,
+        gains: &gains,
+        harmed: &past.harmed,
+        watches: &sweep.watches,
+        waivers: &sweep.waivers,
+        accepted: &[],
+        unwanted: &unwanted,
     };
+    let Audited { findings, debts, is_unsure } = past
+        .expected
+        .audit((sweep, &window), source, &mut engine, &agenda, (wanted, &claimed))
+        .await?;
 
     let owed = owed.into_iter().enumerate().flat_map(|(index, it)| {
         match findings.harmless.contains(&index) {
@@ -168,56 +122,36 @@ pub(super) async fn sweep(
         }
     });
     let owed = owed.chain(dormant).chain(behind_denies).collect();
-    // A loop has another cause while it is overlapped.
-    acceptances.lapsed.retain(|it| {
-        findings.counted.contains(&it.cause) || it.is_overlapped_by(&acceptances.suspended)
-    });
-    let [present, removed] = [intersection, difference]
-        .map(|cut| tidy(acceptances.current.iter().map(|it| it.cut(|own| cut(own, &scope)))));
-    let accepted =
-        tidy(audits::lasting(&mut engine, present, &findings.counted).into_iter().chain(removed));
-    let mut provisional = tidy(acceptances.provisional);
-    provisional.retain(|it| accepted.binary_search_by(|own| own.cause.cmp(&it.cause)).is_ok());
     let losing = denials::losing(findings.standing.iter().chain(&findings.waived), network);
     let losing = intersection(&losing, &scope);
-    // A witness that is left out may have shown a mistake inside an expected fault.
-    let is_unsure = sweep.verdicts.is_cut_short && !accepted.is_empty()
-        || sweep.has_lost_a_lapse
-        || acceptances.is_unsure
-        || said.values().any(|it| !it.lost.unknown.ranges().is_empty());
     let vrfs = (0..network.vrf_slots() as u32).map(|it| network.vrf_name(VrfId(it)).clone());
+    let mut debts = Debts {
+        load: sweep.debts.load,
+        swept: sweep.at,
+        swept_ms: sweep.now_ms,
+        vrfs: vrfs.collect(),
+        owed,
+        is_exact: true,
+        repaid,
+        given_up,
+        unseen: past.unseen,
+        hidden,
+        unused,
+        denied: denials::within(denied, &losing),
+        losing,
+        since_restore,
+        ..debts
+    };
+    debts.carry_inherited(&sweep.debts);
     Ok(Swept {
-        debts: Debts {
-            load: sweep.debts.load,
-            swept: sweep.at,
-            swept_ms: sweep.now_ms,
-            vrfs: vrfs.collect(),
-            owed,
-            is_exact: true,
-            repaid,
-            given_up,
-            unseen: past.unseen,
-            hidden,
-            unused,
-            accepted,
-            provisional,
-            strays: acceptances.strays.into_iter().collect(),
-            suspended: acceptances.suspended,
-            lapsed: acceptances.lapsed,
-            denied: denials::within(denied, &losing),
-            losing,
-            adopted_ms: sweep.debts.adopted_ms,
-            outdated: sweep.debts.outdated.clone(),
-            since_restore,
-            unread: None,
-        },
+        debts,
         found: findings.found,
         standing: findings.standing,
         watched: findings.watched,
         broken: Vec::new(),
         too_complex: findings.too_complex.into_iter().collect(),
         has_gap: sweep.has_gap,
-        is_unsure,
+        is_unsure: is_unsure || said.values().any(|it| !it.lost.unknown.ranges().is_empty()),
         grown: findings.grown,
     })
 }
@@ -292,10 +226,7 @@ impl Past {
             let is_harmful = sweep.verdicts.is_harmful(position);
             past.nominations.note(&occasion, &moves, is_harmful);
             past.harmed.extend(is_harmful.then(|| moves.destinations(occasion.network)));
-            sweep.verdicts.shown_at(position).for_each(|it| past.note_witness(it, &moves));
-            past.note_losses(position, occasion.said);
-            let is_broad = past.note_footprint(step.footprint());
-            past.note_expects(position, &occasion, (&moves, is_broad), &scope);
+            past.expected.note_step(sweep, &occasion, &moves, (&past.account, &scope));
             unseen::follow(&mut past.unseen, (position, step), occasion.network);
             switches.declare(step);
         }
@@ -307,7 +238,6 @@ impl Past {
 
     fn note_moves(&mut self, moment: &Arc<Moment>, moves: &Moves) {
         for it in &moves.routes {
-            self.rerouted.extend(it.is_rerouted.then_some(it.range));
             let claims = [it.before, it.after]
                 .map(|it| it.is_some_and(|it| it.handling == Handling::Claims));
             if claims == [true, false] {
@@ -323,105 +253,6 @@ impl Past {
             let is_replaced = |old| it.after.as_ref().is_none_or(|(new, _)| new != old);
             let old = it.before.iter().filter(|(old, _)| diverts(old) && is_replaced(old));
             self.undiverted.extend(old.map(|(old, _)| (moment.clone(), it.switch, old.matching)));
-        }
-    }
-
-    /// A verdict shows one header, but each filter of its step may have harmed others.
-    fn note_witness(&mut self, shown: &Witnessed, moves: &Moves) {
-        let others = BTreeSet::from_iter(moves.matches().flat_map(|it| corners(it, &shown.header)));
-        let all = others.iter().map(|&header| Witnessed { header, ..*shown }).chain([*shown]);
-        if moves.matches().any(|it| fields_of(it) != Match::ANY) {
-            self.filtered.extend(all.clone());
-        }
-        self.witnesses.extend(all);
-    }
-
-    /// The header that speaks for a class may be one that a firewall never let in.
-    fn note_losses(&mut self, position: Position, said: &Said) {
-        let narrow = said.lost.found.iter().filter(|it| *it.0 != Match::ANY);
-        let headers = narrow.flat_map(|(&fields, within)| {
-            let own =
-                move |&range: &KeyRange| header_in(&Headers::new(fields, range.into()), range);
-            within.ranges().iter().filter_map(own)
-        });
-        let shown =
-            headers.take(MOST_DERIVED).map(|header| Witnessed { position, header, lost: None });
-        self.witnesses.extend(shown);
-    }
-
-    /// A filter may also have harmed what is translated to its destinations, where a fault is expected.
-    fn translate_witnesses(&mut self, claims: &Claims, accepted: &[Accepted]) {
-        if self.filtered.is_empty() {
-            return;
-        }
-        let expected = self.expectations.iter().flat_map(|it| &it.moved).map(|it| &it.within);
-        let meant = union(accepted.iter().map(|it| &it.headers.within).chain(expected));
-        let own = claims.rewriting.iter().filter_map(|&it| meant.within(it).next());
-        let own = Vec::from_iter(own.map(|it| it.first).take(MOST_DERIVED));
-        let translated = self.filtered.iter().rev().take(MOST_DERIVED).flat_map(|it| {
-            own.iter().filter(|own| own.family == it.header.family).map(
-                |&Key { vrf, dst, .. }| Witnessed {
-                    header: Header { vrf, dst, ..it.header },
-                    lost: None,
-                    ..*it
-                },
-            )
-        });
-        // The newest are followed first, so the verdicts' own come after these.
-        self.witnesses.splice(..0, translated);
-        self.witnesses.sort_by_key(|it| it.position);
-    }
-
-    /// Says whether the step may act beyond the prefixes of its routes.
-    fn note_footprint(&mut self, footprint: Footprint) -> bool {
-        let Footprint::Routes(routes) = footprint else {
-            self.touched = vec![KeyRange::ALL];
-            return true;
-        };
-        self.touched.extend(routes.into_iter().map(|(vrf, dst)| KeyRange::of(vrf, dst)));
-        false
-    }
-
-    fn note_expects(
-        &mut self,
-        position: Position,
-        &Occasion { expects, network, step, .. }: &Occasion,
-        (moves, is_broad): (&Moves, bool),
-        scope: &Scope,
-    ) {
-        if expects.is_empty() {
-            return;
-        }
-        // A new entry point moves no rule, and has findings for any destination.
-        let adds_entries = |it: &Edit| {
-            matches!(it, Edit::AddSwitch { .. } | Edit::AddEdgePort(..) | Edit::AddVrf { .. })
-        };
-        let routed = match step.edits.iter().any(adds_entries) {
-            true => scope.clone(),
-            false => moves.routes.iter().map(|it| it.range).collect(),
-        };
-        let shut = shut_by(step, network);
-        for expect @ Expect { matching, .. } in expects {
-            let cut = |matching: Match, to: &Scope| {
-                Headers::new(matching, intersection(&destinations(&matching, network), to))
-            };
-            let filtered = moves.matches().filter_map(|it| matching.and(it));
-            let moved =
-                [cut(*matching, &routed)].into_iter().chain(filtered.map(|it| cut(it, scope)));
-            let moved =
-                Vec::from_iter(moved.filter(|it| !it.within.ranges().is_empty()).map(Arc::new));
-            // A broad step may also move what is rewritten.
-            let all = is_broad.then(|| cut(*matching, scope).within);
-            let ranges = moved.iter().map(|it| &it.within).chain(&all).flat_map(Scope::ranges);
-            let owed = ranges.flat_map(|&it| self.account.due(it)).collect();
-            self.expectations.push(Expectation {
-                position,
-                expect: expect.clone(),
-                moved,
-                owed,
-                is_broad,
-                shut: shut.clone(),
-            });
         }
     }
 

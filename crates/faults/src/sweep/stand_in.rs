@@ -11,7 +11,7 @@ use hopcheck_model::{
 };
 
 use super::audits::{last_switch, reach_of};
-use super::debts::Part;
+use super::owed::Part;
 use super::ranges::{prefixes, union};
 
 /// No network can have a switch of this name.

@@ -16,8 +16,9 @@ use hopcheck_model::{
 use hopcheck_oracle::{Finding, Site};
 
 use super::acceptance::Expectation;
+use super::accepted::Overlap;
 use super::audits::{lacks_a_live_port, last_switch};
-use super::debts::{Headers, Overlap, fields_of};
+use super::headers::{Headers, fields_of};
 use super::ranges::host_of;
 use super::shuts::{Ports, Shut};
 

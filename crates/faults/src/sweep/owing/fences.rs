@@ -18,9 +18,10 @@ use hopcheck_model::{
 
 use super::{Account, Debt, Occasion, WHOLE};
 use crate::sweep::claims::Claims;
-use crate::sweep::debts::{Demand, Names, Retirement, fields_of};
 use crate::sweep::deliveries::{MOST_VISITS, admitted};
+use crate::sweep::headers::fields_of;
 use crate::sweep::moves::{FilterMove, RouteMove};
+use crate::sweep::owed::{Demand, Names, Retirement};
 use crate::sweep::ranges::{RangeMap, destinations, difference, intersection, outside, prefixes};
 
 impl Retirement {

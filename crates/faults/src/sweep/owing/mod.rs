@@ -17,12 +17,13 @@ use hopcheck_model::{
 
 use super::Witnessed;
 use super::claims::{Claims, Handling, undeclared};
-use super::debts::{
-    Debts, Demand, Headers, Names, Owed, Part, Retirement, fields_of, is_inherited, only, step_of,
-};
+use super::debts::Debts;
 use super::deliveries::{MOST_VISITS, Said};
+use super::headers::{Headers, fields_of, only};
 use super::hidden::{Hidden, is_unmodelled};
+use super::inherited::is_inherited;
 use super::moves::{FilterMove, Moves, RouteMove, leads_on};
+use super::owed::{Demand, Names, Owed, Part, Retirement, step_of};
 use super::ranges::{
     RangeMap, destinations, difference, host_of, in_vrf, intersection, outside, prefixes, union,
 };
