@@ -34,9 +34,13 @@ impl Moment {
         Self { time_us: sequencer.after_reports_us(), wall_us: now_us }
     }
 
-    /// Whether a report from before the question has come, and is in no cut yet.
+    /// Whether a switch that isn't stale may have a change from before the question that is in no cut yet.
+    pub fn awaits_reports<T>(&self, sequencer: &Sequencer<T>) -> bool {
+        sequencer.awaits_turns_before(self.time_us)
+    }
+
     pub(crate) fn awaits_turns<T>(&self, view: &View<T>) -> bool {
-        view.sequencer.awaits_turns_before(self.time_us)
+        self.awaits_reports(view.sequencer)
     }
 
     pub(crate) fn of<T>(view: &View<T>) -> Self {

@@ -42,6 +42,11 @@ pub enum Timing {
     /// The switch's own clock, which may be behind those of other sources. By the cluster's time, the
     /// step was installed between `at_us` and [`Stamp::as_of_us`], by when it had arrived.
     Doubted(TimeBase),
+    /// The arrival of a step that has no time, and was held while later ones took their positions.
+    Held,
+    /// The switch's own clock, for a change that was installed at `at_us` or up to so much later. Sorting puts
+    /// such a step first among those that it overlaps, which is only one of the possible orders.
+    Within { span_us: u32 },
 }
 
 /// The time that a doubted clock keeps. Two dates can be compared only if they share one.
@@ -63,7 +68,29 @@ impl Stamp {
 
     /// The latest moment at which the step may have been installed, by the cluster's time.
     pub fn latest_us(&self) -> u64 {
-        if self.is_doubted() { self.as_of_us() } else { self.at_us }
+        if self.is_doubted() { self.as_of_us() } else { self.span_end_us() }
+    }
+
+    /// The same by the step's own clock.
+    pub fn span_end_us(&self) -> u64 {
+        match self.timing {
+            Timing::Within { span_us } => self.at_us + u64::from(span_us),
+            _ => self.at_us,
+        }
+    }
+
+    pub fn has_span(&self) -> bool {
+        matches!(self.timing, Timing::Within { .. })
+    }
+
+    /// By this moment the step had been installed, and its cut is meant to show no later one.
+    pub fn shown_us(&self) -> u64 {
+        self.as_of_us().max(self.span_end_us())
+    }
+
+    /// Whether its switch may have been taken to be known for this time, before the step came.
+    pub fn may_be_unforeseen(&self) -> bool {
+        self.is_late() && (self.has_span() || self.timing == Timing::Held)
     }
 
     pub fn is_doubted(&self) -> bool {
@@ -108,5 +135,8 @@ impl Stamp {
             (self.at_us, self.timing) = (time_us, Timing::Untimed);
         }
         self.behind_us = self.behind_us.min(time_us - self.at_us);
+        if let Timing::Within { span_us } = &mut self.timing {
+            *span_us = (time_us - self.at_us).min((*span_us).into()) as u32;
+        }
     }
 }

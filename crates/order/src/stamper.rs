@@ -4,7 +4,7 @@ use hopcheck_model::{Change, Seq, SwitchId};
 
 use crate::delta_list::DeltaList;
 use crate::sources::{Moment, Sources};
-use crate::{Settings, Stamp, Timing};
+use crate::{Settings, Stamp, TimeBase, Timing};
 
 #[derive(Debug)]
 pub(crate) struct Stamper {
@@ -26,15 +26,17 @@ pub(crate) struct Report<'a> {
     pub switch: SwitchId,
     pub seq: Seq,
     pub after: &'a [(SwitchId, Seq)],
-    /// As the switch gave it.
+    /// The earliest that the switch gave.
     pub time_us: i64,
+    pub span_us: u32,
     pub moment: Moment,
 }
 
 impl<'a> Report<'a> {
     pub fn of(change: &'a Change, moment: Moment) -> Self {
-        let Change { switch, seq, ref after, time_us, .. } = *change;
-        Self { switch, seq, after, time_us: time_us.expect("it has a moment"), moment }
+        let Change { switch, seq, ref after, span_us, .. } = *change;
+        let time_us = change.earliest_us().expect("it has a moment");
+        Self { switch, seq, after, time_us, span_us, moment }
     }
 }
 
@@ -123,9 +125,13 @@ impl Stamper {
         if moment.time_us >= self.frontier_us {
             return moment.time_us;
         }
-        let followed = after.iter().copied().chain([(switch, seq)]);
-        let latest_us = followed.filter_map(|(switch, seq)| self.at_or_before(switch, seq)).max();
-        moment.time_us.max(latest_us.unwrap_or(0).min(self.frontier_us))
+        moment.time_us.max(self.followed_us(after.iter().copied().chain([(switch, seq)])))
+    }
+
+    /// The latest `at_us` of these changes, and of their switches' earlier ones.
+    fn followed_us(&self, changes: impl Iterator<Item = (SwitchId, Seq)>) -> u64 {
+        let latest_us = changes.filter_map(|(switch, seq)| self.at_or_before(switch, seq)).max();
+        latest_us.unwrap_or(0).min(self.frontier_us)
     }
 
     /// Whether a change of this date may yet have come after an untimed step that is dated later.
@@ -143,18 +149,30 @@ impl Stamper {
         self.begin_step(sources)?;
         let (at_us, clock) = (self.at_us(report), &sources.clock);
         let age_us = clock.reached_us().saturating_sub(report.time_us.max(0).unsigned_abs());
-        let timing = match clock.doubted_base(report.switch.index(), at_us) {
+        let arrived_us = clock.present_us() + self.settings.near_us();
+        let end_us = report.time_us.saturating_add(report.span_us.into()).max(0).unsigned_abs();
+        let has_span = report.span_us > 0 && report.moment.timing == Timing::Reported;
+        let span_us = if has_span { end_us.min(arrived_us).saturating_sub(at_us) } else { 0 };
+        let is_lagging = || self.is_lagging(report.switch, at_us, sources);
+        let mut base = clock.doubted_base(report.switch.index(), at_us);
+        // Reports on one doubted time are put in order by their dates alone.
+        if span_us > 0 && (base.is_some() || is_lagging()) {
+            base = Some(TimeBase::Unknown);
+        }
+        let timing = match base {
             _ if at_us < self.history_begins_us => Timing::BeforeHistory,
             Some(base) => {
                 // Whatever is dated before its arrival is then late, so a rewind will see the two.
-                let arrived_us = clock.present_us() + self.settings.near_us();
                 self.frontier_us = self.frontier_us.max(arrived_us);
                 Timing::Doubted(base)
             }
-            None if self.is_lagging(report.switch, at_us, sources) => Timing::Lagging,
+            None if is_lagging() => Timing::Lagging,
+            None if span_us > 0 => Timing::Within { span_us: span_us as u32 },
             None => report.moment.timing,
         };
-        self.frontier_us = self.frontier_us.max(at_us);
+        // A rewind looks back for spans only by the longest wait. A longer one is found by the log's time.
+        let is_long = span_us > self.settings.max_wait_us || timing == Timing::BeforeHistory;
+        self.frontier_us = self.frontier_us.max(at_us + if is_long { span_us } else { 0 });
         let behind_us = self.frontier_us - at_us;
         self.remember(report.switch, report.seq, at_us);
         Some(Stamp { at_us, behind_us, timing, unchecked: age_us > self.settings.rewind_us })
@@ -172,6 +190,27 @@ impl Stamper {
         (self.untimed_us, self.frontier_us) = (at_us, at_us);
         changes.into_iter().for_each(|(switch, seq)| self.remember(switch, seq, at_us));
         Some(Stamp { at_us, behind_us: 0, timing: Timing::Untimed, unchecked: false })
+    }
+
+    /// One that has waited since `came_us` keeps that date, so it is late if others have passed it.
+    pub fn stamp_waited(
+        &mut self,
+        changes: &[Change],
+        (came_us, now_us): (u64, u64),
+        sources: &Sources,
+    ) -> Option<Stamp> {
+        self.begin_step(sources)?;
+        let own = changes.iter().map(|it| (it.switch, it.seq));
+        if !(self.history_begins_us..self.frontier_us).contains(&came_us) {
+            return self.stamp_untimed(own, came_us.min(now_us), sources);
+        }
+        let named = changes.iter().flat_map(|it| it.after.iter().copied());
+        let at_us = came_us.max(self.followed_us(own.clone().chain(named)));
+        own.for_each(|(switch, seq)| self.remember(switch, seq, at_us));
+        self.untimed_us = self.untimed_us.max(at_us);
+        let behind_us = self.frontier_us - at_us;
+        let timing = if behind_us > 0 { Timing::Held } else { Timing::Untimed };
+        Some(Stamp { at_us, behind_us, timing, unchecked: behind_us > self.settings.rewind_us })
     }
 
     /// `None` if the step gets no stamp.

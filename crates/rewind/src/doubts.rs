@@ -7,6 +7,8 @@
 //!   one clock error after T, in whatever order the earlier ones went in;
 //! - none of the changes that may or may not precede touches it. Then it stood just after the step.
 //!
+//! If the step has a [span](crate::spans), T is the end of that.
+//!
 //! A late report's cut has changes that were installed after it, so T is at first the latest of their
 //! times. But to the witness, the cut also shows any earlier time, back to the report's own, after
 //! which none of them touches it.
@@ -18,7 +20,7 @@ use hopcheck_order::review::Review;
 
 use crate::history::Past;
 use crate::replay::Order;
-use crate::{lagging, reach};
+use crate::{lagging, reach, spans};
 
 #[derive(Default)]
 pub(crate) struct Doubts {
@@ -52,6 +54,7 @@ impl Doubts {
         let is_timed = |past: &&Past| past.stamp.is_timed();
         let near_us = if own.is_none_or(|own| is_timed(&own)) { review.near_us } else { 0 };
         let on_time = own.filter(|own| own.stamp.at_us == time_us && is_timed(own));
+        let shown_us = own.map_or(time_us, |own| time_us.max(own.stamp.span_end_us()));
         let mut doubts = Self::default();
 
         // A report that has yet to come may be an overtaker too.
@@ -77,7 +80,7 @@ impl Doubts {
             }
         }
         let may_be_near = |past: &&Past| {
-            order == Order::Positions || past.stamp.at_us <= time_us + near_us + review.blur_us
+            order == Order::Positions || past.stamp.at_us <= shown_us + near_us + review.blur_us
         };
         let later = steps[done..]
             .iter()
@@ -85,7 +88,7 @@ impl Doubts {
             .take_while(may_be_near);
         for past in later
             .filter(is_timed)
-            .filter(|past| past.stamp.at_us.saturating_sub(blur_us(past)) <= time_us + near_us)
+            .filter(|past| past.stamp.at_us.saturating_sub(blur_us(past)) <= shown_us + near_us)
         {
             let list = match on_time {
                 Some(own) if surely_follows(past, own, near_us) => &mut doubts.following,
@@ -98,6 +101,7 @@ impl Doubts {
             let overtakers = overtakers(own, steps[..done].iter(), steps[done..].iter(), review);
             doubts.unordered.extend(overtakers.into_iter().flat_map(touched_by));
         }
+        doubts.add_spans((steps, done), own, (time_us, shown_us), review);
         let since_us = time_us.saturating_sub(near_us + own.map_or(0, blur_us));
         let may_be_near = |past: &&Past| order == Order::Positions || past.stamp.at_us >= since_us;
         for past in steps[..done]
@@ -125,10 +129,7 @@ impl Doubts {
             for past in &steps[..done] {
                 let list = match past.stamp.is_timed() {
                     false if past.stamp.as_of_us() + near_us > time_us => {
-                        let of_vrf =
-                            |it: &Edit| matches!(it, Edit::AddVrf { .. } | Edit::RemoveVrf(_));
-                        doubts.has_later_vrfs |= past.step.edits.iter().any(of_vrf);
-                        doubts.has_later_intents |= past.step.intents.is_some();
+                        doubts.note_globals(&past.step);
                         &mut doubts.stale
                     }
                     _ if past.stamp.at_us > time_us + near_us => &mut doubts.stale,
@@ -139,6 +140,41 @@ impl Doubts {
             }
         }
         doubts
+    }
+
+    /// Adds the steps that are dated on one side of `own`, and that a span lets be on the other.
+    fn add_spans(
+        &mut self,
+        (steps, done): (&[Past], usize),
+        own: Option<&Past>,
+        (time_us, shown_us): (u64, u64),
+        review: &Review,
+    ) {
+        for past in steps[..done].iter().filter(|it| it.stamp.has_span()) {
+            let end_us = past.stamp.span_end_us();
+            let may_be_later = own.is_none_or(|own| match own.stamp.is_timed() {
+                true => !follows(&own.step, &past.step),
+                false => spans::overlap(own, past, review.near_us),
+            });
+            if may_be_later && end_us > shown_us {
+                self.unordered.extend(touched_by(past));
+            } else if may_be_later && end_us + review.near_us >= time_us {
+                self.preceding.extend(touched_by(past));
+            }
+        }
+        let Some(own) = own.filter(|it| it.stamp.has_span()) else { return };
+        let untimed = steps[done..].iter().filter(|it| !it.stamp.is_timed());
+        for past in untimed.filter(|it| spans::overlap(own, it, review.near_us)) {
+            self.note_globals(&past.step);
+            self.unordered.extend(touched_by(past));
+        }
+    }
+
+    /// The step may be on the wrong side of T.
+    fn note_globals(&mut self, step: &Step) {
+        let of_vrf = |it: &Edit| matches!(it, Edit::AddVrf { .. } | Edit::RemoveVrf(_));
+        self.has_later_vrfs |= step.edits.iter().any(of_vrf);
+        self.has_later_intents |= step.intents.is_some();
     }
 
     /// False if the witness can't be firm, whichever switches it rests on.

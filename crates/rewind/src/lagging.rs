@@ -46,7 +46,7 @@ impl<'a> Lagging<'a> {
 
     fn is_amid_overtaking(&self, own: &Past) -> bool {
         let touches = |it: &Past| reach::overlap(&it.reach, &own.reach);
-        let is_by = |a: &Past, b: &Past| a.stamp.at_us <= b.stamp.at_us + self.brief_us;
+        let is_by = |a: &Past, b: &Past| a.stamp.at_us <= b.stamp.span_end_us() + self.brief_us;
         // Of the earlier reports on each time, the one that was placed last.
         let mut lasts: Vec<&Past> = Vec::new();
         for &report in self.reports.iter().filter(|it| is_by(it, own) && touches(it)) {
@@ -70,7 +70,8 @@ impl<'a> Lagging<'a> {
 pub(crate) fn doubts_about(own: &Past, steps: &[Past], review: &Review) -> Option<Vec<Doubt>> {
     // An untimed step is dated early, and a guessed one late, by up to the blur.
     let span_us = |it: &Past| {
-        let last_us = if it.stamp.is_lagging() { it.stamp.as_of_us() } else { it.stamp.at_us };
+        let last_us =
+            if it.stamp.is_lagging() { it.stamp.as_of_us() } else { it.stamp.span_end_us() };
         it.stamp.at_us.saturating_sub(review.blur_us)..last_us + review.blur_us + review.near_us
     };
     let (own_us, mut doubts) = (span_us(own), Vec::new());
@@ -79,6 +80,7 @@ pub(crate) fn doubts_about(own: &Past, steps: &[Past], review: &Review) -> Optio
     {
         let is_unordered = match own.stamp.timing == other.stamp.timing
             && own.stamp.timing != Timing::Guessed
+            && !own.stamp.has_span()
             && own.stamp.shares_time_with(&other.stamp)
         {
             true => own.stamp.at_us.abs_diff(other.stamp.at_us) <= review.near_us,

@@ -6,7 +6,7 @@
 //! | module | job |
 //! |---|---|
 //! | `history`, `backfill`, `deque`, `reach`, `rewrites`, `premises` | the recent steps, and the headers that each may alter |
-//! | `plan`, `inert`, `leads` | which steps to judge again, for which headers and on which cuts |
+//! | `plan`, `inert`, `leads`, `spans` | which steps to judge again, for which headers and on which cuts |
 //! | `rewind`, `piece`, `budget` | carry such plans out,  within bounds |
 //! | `gather`, `replay`, `window`, `net` | take steps back and do them again, in one order or in several |
 //! | `audit` | what stands where the past can't be judged |
@@ -31,6 +31,7 @@ mod reach;
 mod replay;
 mod rewind;
 mod rewrites;
+mod spans;
 mod verdict;
 mod window;
 
@@ -45,6 +46,7 @@ use budget::Budget;
 pub use history::History;
 use replay::{Order, Replay};
 use rewrites::Rewritten;
+use spans::Extent;
 
 /// Each piece of a rewind takes back every broad step, so smaller ones take longer in all.
 const PIECE_STEPS: usize = 8192;
@@ -127,6 +129,7 @@ impl History {
                     &mut replay,
                     scope,
                     (known.as_ref(), None),
+                    Extent::default(),
                     &mut budget,
                 )),
                 None => replay.pass(),

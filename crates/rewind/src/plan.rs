@@ -16,6 +16,7 @@ use crate::history::Past;
 use crate::inert::{Mix, Stretch};
 use crate::lagging::Lagging;
 use crate::reach::{self, Part};
+use crate::spans::{self, Extent, Spans};
 
 /// A cell in which a step isn't inert for more prefixes than this is planned as a whole.
 const MOST_PARTS: usize = 16;
@@ -32,6 +33,7 @@ pub(crate) struct Job {
     pub is_crowded: bool,
     /// Steps on other times may have come on either side of it, so only what none of those touches is firm.
     pub is_blurred: bool,
+    pub extent: Extent,
 }
 
 impl Job {
@@ -77,6 +79,7 @@ pub(crate) struct Planner<'a, 'm> {
     pub asked: &'m mut Asked,
     pub budget: &'m Budget,
     pub lagging: Lagging<'a>,
+    pub spans: Spans<'a>,
 }
 
 impl<'a> Planner<'a, '_> {
@@ -96,6 +99,11 @@ impl<'a> Planner<'a, '_> {
         for other in self.lagging.unordered_with(own) {
             for part in parts.iter().flat_map(|&it| reach::parts_within(&other.reach, it)) {
                 [own, other].into_iter().for_each(|it| self.add(it, Ground::Overtaker, part));
+            }
+        }
+        for other in self.spans.overlapping(own) {
+            for part in parts.iter().flat_map(|&it| reach::parts_within(&other.reach, it)) {
+                [own, other].into_iter().for_each(|it| self.add(it, Ground::Fresh, part));
             }
         }
         let parts = parts.into_iter();
@@ -148,10 +156,12 @@ impl<'a> Planner<'a, '_> {
             let by_clocks = reach::scope_of_parts(parts, self.within);
             return Some(Job { by_clocks, is_crowded: true, is_blurred: true, ..Job::default() });
         }
-        let (at_us, near_us) = (own.stamp.at_us, self.review.near_us);
-        let (mut job, mut stirring) = (Job::default(), Vec::new());
+        let (near_us, ahead_us) = (self.review.near_us, self.review.look_ahead_us());
+        let extent = self.spans.extent_of(own, ahead_us);
+        let (from_us, to_us) = (extent.from_us.saturating_sub(near_us), extent.to_us);
+        let (mut job, mut stirring) = (Job { extent, ..Job::default() }, Vec::new());
         for part in reach::outermost(parts) {
-            let close = self.mix.stretch(own, part, at_us.saturating_sub(near_us), at_us + near_us);
+            let close = self.mix.stretch(own, part, from_us, to_us + near_us);
             if ground != Ground::Suspected && self.mix.is_inert(own, &close) {
                 continue;
             }
@@ -164,11 +174,15 @@ impl<'a> Planner<'a, '_> {
                 rivals.retain(|it| reach::overlap(&rules(it), &own));
                 job.is_crowded |= rivals.len() < count;
             }
+            // A window moves no edit into a span, or out of one.
+            job.is_crowded |= rivals.iter().any(|it| {
+                spans::overlap(own, it, near_us)
+                    && [own, it].iter().any(|it| reach::is_global(&it.step))
+            });
             if rivals.is_empty() {
                 continue;
             }
-            let until_us = at_us + self.review.look_ahead_us();
-            let longer = self.mix.stretch(own, part, at_us.saturating_sub(near_us), until_us);
+            let longer = self.mix.stretch(own, part, from_us, to_us + ahead_us);
             let mut cells: BTreeMap<Part, Vec<&Past>> = BTreeMap::new();
             for &rival in &rivals {
                 let own = reach::parts_within(&rival.reach, part);
@@ -242,9 +256,17 @@ impl<'a> Planner<'a, '_> {
 /// Those of the steps that may have come on either side of `own`.
 fn rivals<'a>(own: &Past, steps: &[&'a Past], review: &Review) -> Vec<&'a Past> {
     let place = |it: &Past| (it.stamp.at_us, it.position);
+    let overlaps = |it: &&Past| {
+        !own.stamp.unchecked
+            && !it.stamp.unchecked
+            && it.position <= review.through
+            && spans::overlap(own, it, review.near_us)
+    };
     if !own.stamp.is_timed() {
         let (earlier, later) = steps.split_at(steps.partition_point(|it| place(it) <= place(own)));
-        return overtakers(own, earlier.iter().copied(), later.iter().copied(), review);
+        let mut rivals = overtakers(own, earlier.iter().copied(), later.iter().copied(), review);
+        rivals.extend(earlier.iter().copied().filter(overlaps));
+        return rivals;
     }
     let mut has_timed_one = false;
     let is_rival = |it: &&Past| {
@@ -257,7 +279,7 @@ fn rivals<'a>(own: &Past, steps: &[&'a Past], review: &Review) -> Vec<&'a Past> 
         has_timed_one |= is_close && it.stamp.is_timed();
         // An untimed change may come after `own` if one before it may. A window sees to edits.
         let is_between = has_timed_one && !it.is_edit() && place(it) < place(own);
-        is_close && (it.stamp.is_timed() || is_between)
+        is_close && (it.stamp.is_timed() || is_between) || overlaps(it)
     };
     steps.iter().copied().filter(is_rival).collect()
 }

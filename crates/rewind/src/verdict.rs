@@ -11,15 +11,18 @@ use crate::budget::Budget;
 use crate::doubts::{Doubts, earlier_times, is_by_stale_switch};
 use crate::history::{Past, Record};
 use crate::replay::{Order, Replay};
+use crate::spans::Extent;
 use crate::window::Window;
 use crate::{lagging, reach};
 
 /// Does the upcoming step, and says what it causes within the scope, unless that is nothing or no
 /// news. `known` is its judgement there, and `record` has that on its own cut, if they are at hand.
+/// The `extent` is needed only in time order.
 pub(crate) fn judge(
     replay: &mut Replay,
     scope: &Scope,
     (known, record): (Option<&Judgement>, Option<&Record>),
+    extent: Extent,
     budget: &mut Budget,
 ) -> Vec<Found> {
     let (index, order, review) = (replay.next, replay.order, replay.review);
@@ -78,7 +81,7 @@ pub(crate) fn judge(
         if doubts.has_near() && !open.is_empty() {
             reason = Reason::Clock;
             if order == Order::Time {
-                let mut window = Window::new(engine, (steps, index), scope, review, budget);
+                let mut window = Window::new(engine, (steps, index, extent), scope, review, budget);
                 open.retain(|witness| match window.outlast(witness) {
                     Ok(lasting) => {
                         firm.push(lasting);

@@ -47,7 +47,7 @@ impl Leader {
                 self.submit(tag, xxhash_rust::xxh3::xxh3_64_with_seed(line, attempt), change);
                 self.take_decided();
             }
-            Ok(change) => self.note_refused(change.switch, RefusedReport::of(&change)),
+            Ok(change) => self.note_refused(&change),
             Err(refusal) => {
                 let mut reporters = json::reporters_of(line);
                 refusal

@@ -3,7 +3,7 @@
 //! so a copy that finds the refusal leaves the blind spots as they are.
 
 use hopcheck_gate::{Asker, FORGOTTEN, Ground, attempt_of_step};
-use hopcheck_model::{Change, Name, Reason, SwitchId, Verdict};
+use hopcheck_model::{Change, Name, Reason, Verdict};
 use hopcheck_order::Refusal;
 use smallvec::smallvec;
 
@@ -74,14 +74,21 @@ impl Leader {
 
     /// Refuses a report, which its switch then owes.
     pub(super) fn refuse_report(&mut self, tag: Tag, change: &Change, why: impl ToString) {
-        self.note_refused(change.switch, RefusedReport::of(change));
-        self.sequencer.handle_owed(change);
+        self.note_refused(change);
         self.answer_once_logged(tag, Verdict::refused(None, Some(change.seq), why));
     }
 
     pub(super) fn note_refused_by_name(&mut self, name: Name, report: RefusedReport) {
         match self.network.past_switch_id(&name) {
-            Some(switch) => self.note_refused(switch, report),
+            Some(switch) => {
+                // A line that is garbled throughout has lost its time too, if its switch gives any.
+                let is_undated =
+                    report.fingerprint.digest.is_none() && self.sequencer.reports_progress(switch);
+                let arrival_us =
+                    is_undated.then(|| self.sequencer.present_at_us(self.now_us) as i64);
+                self.sequencer.handle_unreadable(switch, report.fingerprint.time_us.or(arrival_us));
+                self.gating.blind.handle_refused(switch, report, &self.sequencer, self.now_us);
+            }
             None => {
                 let (sequencer, now_us) = (&self.sequencer, self.now_us);
                 self.gating.blind.handle_refused_unadded(name, report, sequencer, now_us);
@@ -89,10 +96,11 @@ impl Leader {
         }
     }
 
-    pub(super) fn note_refused(&mut self, switch: SwitchId, report: RefusedReport) {
+    pub(super) fn note_refused(&mut self, change: &Change) {
+        let (switch, report) = (change.switch, RefusedReport::of(change));
         // A switch that has been removed may be added again.
         if switch.index() < self.network.switch_slots() {
-            self.sequencer.handle_refused(switch, report.fingerprint.time_us);
+            self.sequencer.handle_refused(change);
             self.gating.blind.handle_refused(switch, report, &self.sequencer, self.now_us);
         }
     }

@@ -13,7 +13,7 @@ use hopcheck_model::{Change, Footprint, Step, SwitchId};
 use hopcheck_order::{Obstacle, Wait};
 
 use super::{Leader, Tag};
-use crate::message::{RefusedReport, Sending};
+use crate::message::Sending;
 
 /// How long a step waits for an earlier report that another sender or gateway may have on its way.
 const EARLY_US: u64 = 1_000_000;
@@ -101,7 +101,7 @@ impl Leader {
         for mut reported in std::mem::take(&mut self.gating.reported_steps.waiting) {
             if !reported.step.changes.iter().any(|it| self.gating.reported_steps.precede(it)) {
                 for change in reported.step.changes.iter().filter(|_| reported.early_us.is_none()) {
-                    self.note_refused(change.switch, RefusedReport::of(change));
+                    self.note_refused(change);
                 }
                 let switches = reported.step.changes.iter().map(|it| it.switch);
                 let lacks = switches.filter_map(|it| self.gating.blind.lacking_since_us(it));

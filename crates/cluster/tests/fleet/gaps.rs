@@ -83,10 +83,14 @@ impl Scene {
 
     /// As if it had a typo.
     fn garble(&mut self, change: &Change) {
+        self.refuse(change, RefusedReport::of(change));
+    }
+
+    fn refuse(&mut self, change: &Change, salvaged: RefusedReport) {
         let name = self.ring.network.switch_name(change.switch).clone();
         let refused = Refused {
             ticket: self.world.sent.len() as _,
-            reports: vec![(name, RefusedReport::of(change))],
+            reports: vec![(name, salvaged)],
             sending: None,
             attempt: None,
             verdict: Verdict::refused(None, None, "a typo").into(),
@@ -352,12 +356,23 @@ fn nor_under_the_next_leader_or_if_it_clashed_with_one_that_had_no_verdict_yet()
 }
 
 #[test]
-#[should_panic = "a firm phantom"]
-fn known_issue_nor_for_those_of_one_that_could_not_be_read() {
-    let mut scene = Scene::new();
-    scene.garble(&scene.dated(0, 1, "host"));
-    let ticket = scene.report(scene.dated(1, 1, "left"));
-    assert!(scene.world.verdict(ticket).result != Outcome::Unsafe, "a firm phantom");
+fn nor_for_any_packets_while_one_that_could_not_be_read_is_owed() {
+    for (has_time, fails_over) in [true, false].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut scene = Scene::new();
+        let change = scene.dated(0, 1, "host");
+        match has_time {
+            true => scene.garble(&change),
+            false => scene.refuse(&change, RefusedReport::default()),
+        }
+        scene.fail_over_if(fails_over);
+        let ticket = scene.report(scene.dated(1, 1, "left"));
+        assert_eq!(scene.world.verdict(ticket).result, Outcome::Unknown, "{has_time}");
+        scene.report(scene.resync(1));
+        scene.report(scene.dated(1, 2, "right"));
+        let ticket = scene.report(scene.dated(1, 3, "left"));
+        assert_eq!(scene.world.verdict(ticket).result, Outcome::Unsafe, "{has_time}");
+    }
 }
 
 #[test]

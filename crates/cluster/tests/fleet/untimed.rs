@@ -141,11 +141,31 @@ fn one_that_is_held_behind_a_report_keeps_the_date_of_its_arrival() {
     }
 }
 
-/// No untimed step is dated before one with an earlier position.
 #[test]
-#[should_panic = "a phantom"]
-fn known_issue_and_so_it_does_if_another_untimed_change_passes_it() {
-    assert!(!has_phantom_behind_a_report("report", true), "a phantom");
+fn and_so_it_does_if_another_untimed_change_passes_it() {
+    for way in ["report", "step"] {
+        assert!(!has_phantom_behind_a_report(way, true), "{way}");
+    }
+}
+
+/// The first change is `after` a report of s3 that takes half a second to come, and the second follows meanwhile.
+fn has_alarm_in_a_long_hold(held: Change, next: Change) -> bool {
+    let mut scene = Scene::new();
+    scene.delays_us[3] = 500_000;
+    scene.ticks(SECOND);
+    scene.report(route(3, 1, "10.0.8.0/24", "host"), 0);
+    scene.ticks(1);
+    scene.send("report", Change { after: vec![(SwitchId(3), Seq(1))], ..held });
+    scene.ticks(10);
+    scene.report(next, 0);
+    scene.alarms().0
+}
+
+#[test]
+fn or_if_the_hold_is_long() {
+    let (away, back) = (route(0, 1, PREFIX, "host"), route(1, 1, PREFIX, "left"));
+    assert!(!has_alarm_in_a_long_hold(away.clone(), back.clone()), "a phantom");
+    assert!(has_alarm_in_a_long_hold(back, away), "a hidden loop");
 }
 
 #[test]
@@ -172,6 +192,23 @@ fn the_gate_sees_a_report_that_waits_for_its_turn() {
         let verdict = scene.world.verdict(ticket);
         let fate = (verdict.result, verdict.recorded);
         assert_eq!(fate, (Outcome::Unsafe, Some(false)), "{way}, {ahead_us}");
+    }
+}
+
+#[test]
+fn and_one_that_is_still_on_its_way_from_a_source_that_is_not_stale() {
+    for way in ["gate", "dry run"] {
+        let mut scene = Scene::new();
+        scene.report(route(0, 1, PREFIX, "host"), 0);
+        scene.ticks(1);
+        scene.delays_us[0] = LAG_US;
+        scene.ticks(SECOND / 2);
+        scene.report(route(0, 2, PREFIX, "right"), 0);
+        scene.ticks(1);
+        let ticket = scene.send(way, route(1, 1, PREFIX, "left"));
+        scene.ticks(SECOND);
+        let verdict = scene.world.verdict(ticket);
+        assert_eq!((verdict.result, verdict.recorded), (Outcome::Unsafe, Some(false)), "{way}");
     }
 }
 

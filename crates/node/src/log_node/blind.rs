@@ -75,9 +75,13 @@ impl<S> Serving<'_, S> {
         matters: impl Fn(&BlindSpot) -> bool,
     ) -> Result<Blind, Stop> {
         loop {
-            let look = move |it: &mut Leader| (blind_to(it, asked), it.last_placed());
-            let (blind, last) = self.leadership.call(look).await?;
-            if !blind.iter().any(|(spot, is_awaited)| *is_awaited && matters(spot)) {
+            let look = move |it: &mut Leader| {
+                (it.awaits_reports(asked), blind_to(it, asked), it.last_placed())
+            };
+            let (awaits_reports, blind, last) = self.leadership.call(look).await?;
+            if !awaits_reports
+                && !blind.iter().any(|(spot, is_awaited)| *is_awaited && matters(spot))
+            {
                 self.leadership.until(move |it| (it.committed() >= last).then_some(())).await?;
                 return Ok(blind);
             }

@@ -127,9 +127,9 @@ impl Recall {
                 self.afters.insert((change.switch, change.seq), change.after.clone());
             }
             // The tables that lay under an agent's rule follow its end.
-            if matches!(stamp.timing, Timing::Reported | Timing::AfterGap)
+            if matches!(stamp.timing, Timing::Reported | Timing::AfterGap | Timing::Within { .. })
                 && !Op::only_end_unmodelled(&change.ops)
-                && let Some(time_us) = change.time_us
+                && let Some(time_us) = change.earliest_us()
             {
                 self.reported_us.insert(change.switch, just_before(time_us).min(stamp.at_us));
             }

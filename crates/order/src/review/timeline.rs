@@ -82,7 +82,9 @@ impl Timeline {
         let resyncs = step.changes.iter().filter(|it| it.may_skip() && it.time_us.is_none());
         resyncs
             .filter(|it| {
-                has_past(it) && (self.skips(it) || stamp.timing == Timing::UntimedAfterGap)
+                has_past(it)
+                    && (self.skips(it)
+                        || matches!(stamp.timing, Timing::UntimedAfterGap | Timing::Held))
             })
             .map(|it| it.switch)
             .collect()

@@ -99,7 +99,7 @@ impl Weighing {
             firsts.filter(|it| it.stage == stage).count() < MOST_IN_FLIGHT
         };
         let is_ready = |accused: &Accused| {
-            let as_of_us = accused.stamp.as_of_us();
+            let as_of_us = accused.stamp.shown_us();
             // The switch that sent a late report is likely to be catching up right now.
             let own_us = accused
                 .switch
@@ -134,7 +134,7 @@ impl Weighing {
         let is_taken = |_: &_, it: &mut Accused| it.stage == stage && is_ready(it);
         let most = FIRST_BATCH + self.ruled / MOST_IN_FLIGHT;
         let ready: BTreeMap<_, _> = self.waiting.extract_if(.., is_taken).take(most).collect();
-        let latest_us = ready.values().map(|accused| accused.stamp.as_of_us()).max()?;
+        let latest_us = ready.values().map(|accused| accused.stamp.shown_us()).max()?;
         let routes = ready.values().map(|accused| match &accused.footprint {
             _ if stage != Stage::Search => {
                 let headers =

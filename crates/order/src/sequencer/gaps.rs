@@ -58,11 +58,11 @@ impl<T> Sequencer<T> {
         }
     }
 
-    /// Notes a timed change that has just come, and says when it is taken to have been installed.
+    /// Notes a timed change that has just come, and says from when it is taken to have been installed.
     pub(super) fn date(
         &mut self,
         (switch, seq): (SwitchId, Seq),
-        time_us: i64,
+        (time_us, span_us): (i64, u32),
         only_ends_rules: bool,
     ) -> Moment {
         self.note_counted(switch, Seq(seq.0 - 1));
@@ -75,7 +75,7 @@ impl<T> Sequencer<T> {
             self.openings.entry((switch, seq)).or_insert(opening);
         }
         let is_no_progress = only_ends_rules || since_us.is_some();
-        self.sources.handle_timed_change(switch, seq, time_us, received, is_no_progress)
+        self.sources.handle_timed_change(switch, seq, (time_us, span_us), received, is_no_progress)
     }
 
     /// Call this just before the report gets its stamp.

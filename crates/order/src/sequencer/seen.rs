@@ -66,13 +66,15 @@ impl<T> Sequencer<T> {
 
     /// A report of this time has been refused. Its source's progress may count it all the same, if
     /// another change has its `seq`. So the switch is unknown from then on.
-    pub fn handle_refused(&mut self, switch: SwitchId, time_us: Option<i64>) {
-        self.note_refused(switch, time_us.map(|it| [it; 2]));
+    pub fn handle_refused(&mut self, change: &Change) {
+        self.note_refused(change.switch, change.time_us.map(|it| [it; 2]));
+        self.coverage.add_owed(change.switch, timed_ranges(change).into_iter());
     }
 
-    /// Call this next, if that report could be read.
-    pub fn handle_owed(&mut self, change: &Change) {
-        self.coverage.add_owed(change.switch, timed_ranges(change).into_iter());
+    /// The same for a malformed one, which may be for any packets.
+    pub fn handle_unreadable(&mut self, switch: SwitchId, time_us: Option<i64>) {
+        self.note_refused(switch, time_us.map(|it| [it; 2]));
+        self.coverage.add_owed(switch, time_us.map(|_| KeyRange::ALL).into_iter());
     }
 
     fn note_refused(&mut self, switch: SwitchId, between_us: Option<[i64; 2]>) {
@@ -191,8 +193,17 @@ impl<T> Sequencer<T> {
     }
 
     fn covered_before(&self, switch: SwitchId, lacked_us: Option<u64>) -> Option<u64> {
-        let lacked_us = lacked_us.filter(|_| !self.is_vouched_for(switch));
-        lacked_us.into_iter().chain(self.covered_us(switch)).min()
+        let lacked_us = lacked_us.into_iter().chain(self.held_untimed_us(switch));
+        lacked_us.filter(|_| !self.is_vouched_for(switch)).chain(self.covered_us(switch)).min()
+    }
+
+    /// The last moment before a held untimed change, which will keep the date of its arrival. Behind a missing
+    /// `seq`, a switch that is no source is only a blind spot.
+    fn held_untimed_us(&self, switch: SwitchId) -> Option<u64> {
+        let first = self.holds.queue(switch).next().filter(|it| it.moment.is_none())?;
+        let is_source = self.sources.reported_until_us(switch).is_some();
+        (is_source || first.change.seq <= self.holds.received(switch))
+            .then(|| first.came_us.saturating_sub(1))
     }
 
     /// The switches for which one of those two is before this time, each with it, in order.
@@ -202,8 +213,11 @@ impl<T> Sequencer<T> {
         until_us: fn(&Self, SwitchId) -> Option<u64>,
     ) -> Vec<(SwitchId, u64)> {
         let lacking = self.coverage.refused_us().keys().chain(self.seen.repeats.keys());
-        let lacking = lacking.chain(self.seen.foreseen.keys());
-        let lacking = lacking.copied().filter(|it| !self.sources.removed().contains(it));
+        let holding = (!self.holds.is_empty()).then(|| self.holds.switches()).into_iter().flatten();
+        let lacking = lacking.chain(self.seen.foreseen.keys()).copied();
+        let lacking = lacking
+            .chain(holding.filter(|&it| self.holds.has_any_of(it)))
+            .filter(|it| !self.sources.removed().contains(it));
         let mut switches = Vec::from_iter(self.unsure(time_us).map(|it| it.0).chain(lacking));
         switches.sort_unstable();
         switches.dedup();

@@ -65,6 +65,18 @@ impl Sources {
         time_us <= self.watermark_us || !self.awaited && self.watermark_us >= self.target_us
     }
 
+    /// The earliest time up to which a source has reported, of those that have reached `due_us`, which is the
+    /// present less a constant. Unlike the watermark, it counts those that are still catching up.
+    pub fn slowest_since_us(&self, due_us: u64) -> u64 {
+        let known_us = self.slowest_us.get().filter(|&it| it >= due_us);
+        let slowest_us = known_us.unwrap_or_else(|| {
+            let prompt = self.reported_us.iter().map(|&it| if it < due_us { u64::MAX } else { it });
+            prompt.min().unwrap_or(u64::MAX)
+        });
+        self.slowest_us.set(Some(slowest_us));
+        slowest_us
+    }
+
     pub fn watermark_us(&self) -> u64 {
         self.watermark_us
     }

@@ -32,6 +32,10 @@ impl Window<'_> {
         if is_by_stale_switch(own, own.stamp.at_us, self.review) {
             return Err(Reason::Stale);
         }
+        if self.extent.has_spans {
+            self.is_crowded = true;
+            return Err(Reason::Clock);
+        }
         let (mut movers, mut may_have_lasted) =
             (self.movers(cut, witness, Among::ItsHeader), false);
         let (was_crowded, mut is_unsure) = (self.is_crowded, false);

@@ -14,6 +14,7 @@ use crate::history::Past;
 use crate::net::apply_net;
 use crate::reach::{self, is_global};
 use crate::replay::begin_detour;
+use crate::spans::Extent;
 
 /// For each step of a window, whether it is applied.
 type Cut = Vec<bool>;
@@ -29,6 +30,7 @@ pub(crate) struct Window<'a> {
     /// and a cut lacks an earlier one only along with a change before that.
     steps: Vec<&'a Past>,
     own: usize,
+    extent: Extent,
     /// For each of them, how many of the first it can't come before, because of an edit.
     barriers: Vec<usize>,
     /// Whether earlier steps are left out, since they can't be taken back without an edit.
@@ -50,16 +52,15 @@ impl<'a> Window<'a> {
     /// Around `all[own]`, which the engine is just after, for the headers in `scope`.
     pub fn new(
         engine: &'a mut Engine,
-        (all, own): (&'a [Past], usize),
+        (all, own, extent): (&'a [Past], usize, Extent),
         scope: &'a Scope,
         review: &'a Review,
         budget: &'a mut Budget,
     ) -> Self {
-        let at_us = all[own].stamp.at_us;
         let is_close = |past: &&Past| {
             past.position <= review.through
-                && past.stamp.at_us + review.near_us >= at_us
-                && past.stamp.at_us <= at_us + review.look_ahead_us()
+                && past.stamp.at_us + review.near_us >= extent.from_us
+                && past.stamp.at_us <= extent.to_us + review.look_ahead_us()
         };
         let earlier = &all[own - all[..own].iter().rev().take_while(is_close).count()..own];
         let later = &all[own + 1..][..all[own + 1..].iter().take_while(is_close).count()];
@@ -113,6 +114,7 @@ impl<'a> Window<'a> {
             all,
             steps,
             own,
+            extent,
             barriers,
             is_cut_short: before < earlier.len(),
             applied: home.clone(),
@@ -153,8 +155,8 @@ impl<'a> Window<'a> {
 
     /// The span of the steps that may bear on the step's findings, and on how long they stood.
     fn span_us(&self) -> (u64, u64) {
-        let at_us = self.steps[self.own].stamp.at_us;
-        (at_us.saturating_sub(self.review.near_us), at_us + self.review.look_ahead_us())
+        let Extent { from_us, to_us, .. } = self.extent;
+        (from_us.saturating_sub(self.review.near_us), to_us + self.review.look_ahead_us())
     }
 
     /// Adds a step to a cut, with all that must precede it.
@@ -173,7 +175,7 @@ impl<'a> Window<'a> {
         let is_barred = earlier < self.barriers[later];
         let (earlier, later) = (self.steps[earlier], self.steps[later]);
         is_barred
-            || earlier.stamp.at_us + self.review.near_us < later.stamp.at_us
+            || earlier.stamp.span_end_us() + self.review.near_us < later.stamp.at_us
             || surely_follows(later, earlier, self.review.near_us)
     }
 

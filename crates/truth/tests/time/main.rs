@@ -15,5 +15,6 @@ mod proofs;
 mod random;
 mod scripts;
 mod service;
+mod spans;
 mod unknown;
 mod wave;

@@ -66,7 +66,7 @@ pub fn trace(seed: u64, gap_us: u64, error_us: i64) -> Trace {
 
 /// Each verdict is that of its own cut, each late finding is new on the cut that it names, and each
 /// suspected kind is confirmed or withdrawn.
-fn check_answers(trace: &Trace, log: &Log, seed: u64) {
+pub fn check_answers(trace: &Trace, log: &Log, seed: u64) {
     let mut oracle = trace.oracle();
     for placed in &log.steps {
         let (judgement, change) = (placed.judgement(), &placed.step.changes[0]);
@@ -134,7 +134,8 @@ fn has_close_change(trace: &Trace, log: &Log, own: &Placed) -> bool {
     let others =
         log.steps.iter().filter(|it| !std::ptr::eq(*it, own)).map(|it| &it.step.changes[0]);
     others
-        .filter(|it| it.time_us.unwrap().abs_diff(time_us) <= 2000)
+        .filter(|it| it.earliest_us() <= Some(time_us + 2000))
+        .filter(|it| own.step.changes[0].earliest_us() <= it.time_us.map(|it| it + 2000))
         .flat_map(|it| &it.ops)
         .any(touches)
 }

@@ -563,7 +563,7 @@ impl Trace {
                 let made_us = made_us.min(sign_off_us + MARK_EVERY_US);
                 let clock_us = made_us.saturating_add_signed(skew_us.copied().unwrap_or(0));
                 let unsent_us =
-                    lanes[index].iter().take(LOOK_AHEAD).filter_map(|change| change.time_us).min();
+                    lanes[index].iter().take(LOOK_AHEAD).filter_map(|it| it.earliest_us()).min();
                 let time_us = unsent_us.map_or(clock_us, |unsent_us| {
                     let ahead_us = self.skews_end_us.and(skew_us).copied().unwrap_or(0);
                     clock_us.min(START_US.saturating_add_signed(unsent_us - 1 + ahead_us))

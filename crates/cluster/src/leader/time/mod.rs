@@ -5,6 +5,7 @@ mod grants;
 mod stored;
 mod trust;
 
+use hopcheck_gate::Moment;
 use hopcheck_ledger::{Entry, Error, Format, Head, Placed};
 use hopcheck_model::Position;
 use hopcheck_order::HandedTime;
@@ -42,6 +43,11 @@ impl Leader {
     pub fn handle_format(&mut self, format: Format) {
         self.reviewer.gives_afters = format >= Format::SECOND;
         self.tells_lines_apart = format >= Format::SECOND;
+    }
+
+    /// Whether a question about the network as it is now must still wait for switches that aren't stale.
+    pub fn awaits_reports(&self, asked: Moment) -> bool {
+        asked.awaits_reports(&self.sequencer)
     }
 
     /// The time that gateways are to tell, and what the next leader needs to carry it on.

@@ -80,7 +80,8 @@ impl Reviewer {
             if waiting().take(1).chain(waiting().next_back()).any(is_due) {
                 // The last cut shows later times too, and a gap may have ended since.
                 let ends_us = sequencer.gaps().map(|it| it.until_us).filter(|&it| it < u64::MAX);
-                let as_of_us = ends_us.fold(self.timeline.frontier_us(), u64::max);
+                let last_us = self.timeline.frontier_us().max(self.cases.spans_end_us);
+                let as_of_us = ends_us.fold(last_us, u64::max);
                 self.audit_cut =
                     Some((sequencer.position(), as_of_us, self.deadline_us(sequencer)));
             }
