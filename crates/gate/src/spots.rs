@@ -160,6 +160,7 @@ impl Spots {
             why: spot.why(),
             cause: spot.cause,
             since_us: spot.since_us,
+            known_us: Some(spot.known_us).filter(|&it| it > 0),
             keeps_its_lag: spot.keeps_its_lag,
         })
     }

@@ -6,7 +6,7 @@ mod stored;
 mod trust;
 
 use hopcheck_gate::Moment;
-use hopcheck_ledger::{Entry, Error, Format, Head, Placed};
+use hopcheck_ledger::{Entry, Error, Head, Placed};
 use hopcheck_model::Position;
 use hopcheck_order::HandedTime;
 use hopcheck_order::review::{Action, Memory, Recall};
@@ -39,12 +39,6 @@ impl Leader {
         self.sequencer.handle_nodes_time(ahead_us);
     }
 
-    /// The cluster has come to this format.
-    pub fn handle_format(&mut self, format: Format) {
-        self.reviewer.gives_afters = format >= Format::SECOND;
-        self.tells_lines_apart = format >= Format::SECOND;
-    }
-
     /// Whether a question about the network as it is now must still wait for switches that aren't stale.
     pub fn awaits_reports(&self, asked: Moment) -> bool {
         asked.awaits_reports(&self.sequencer)
@@ -64,7 +58,6 @@ impl Leader {
     ) {
         let last = head.last_stamp.filter(|_| memory.floor.is_some());
         self.sequencer.resume(stored::read(head).expect(CHECKED).1, last, self.now_us);
-        self.handle_format(head.format());
         self.was_level = stored::was_level(head);
         self.sequencer.resume_time(handed, self.was_level);
         self.sequencer.handle_network(&self.network);
