@@ -59,6 +59,9 @@ struct Told {
 impl Collector {
     pub async fn follow(mut self) {
         let (record, mut is_afresh) = (self.record.clone(), false);
+        // The delay itself, the pause between probes, and another after a late notification.
+        let probe_pause = self.config.gnmi_probe_pause();
+        record.declare_lag(self.config.gnmi_delay() + 2 * probe_pause + LOOK_EVERY);
         loop {
             drop(record.settle().await);
             record.set_horizon(Instant::now() - self.config.gnmi_delay(), None);
