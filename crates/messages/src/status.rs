@@ -225,7 +225,10 @@ pub struct BlindSpot {
     pub cause: BlindCause,
     /// In Unix time.
     pub since_us: u64,
-    /// It is only stale, and by no more than its source means to be. Only the leader's own alerts get this.
+    /// Up to when its source has reported, if it has. Only the leader's own alerts get this.
+    #[serde(skip)]
+    pub known_us: Option<u64>,
+    /// It is only stale, and by no more than its source means to be. Likewise.
     #[serde(skip)]
     pub keeps_its_lag: bool,
 }

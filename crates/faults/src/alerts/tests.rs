@@ -222,6 +222,7 @@ fn unsynced(switch: &str) -> BlindSpot {
         why: String::new(),
         cause: BlindCause::Restored,
         since_us: 0,
+        known_us: None,
         keeps_its_lag: false,
     }
 }
