@@ -48,6 +48,33 @@ def test_a_failed_install_is_undone(client: Client) -> None:
     assert (client.show("tor1"), client.cut().seqs["tor1"]) == (before, 2)
 
 
+def test_a_change_whose_sender_dies_before_its_wait_is_overdue_if_it_was_to_confirm_it(
+    cluster: Cluster, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def die(*_: object) -> None:
+        raise SystemExit
+
+    nothing: Change = {"switch": "tor2", "ops": []}
+    client.submit([nothing], if_safe=True)
+    client.submit([nothing], if_safe=True, will_confirm=True)
+    client.submit([nothing], if_safe=True, atomic=True, will_confirm=True)
+    monkeypatch.setattr(Client, "_tell", die)
+    monkeypatch.setattr(Client, "_take_back", die)
+    with pytest.raises(SystemExit):
+        client.deploy({"switch": "tor1", "ops": DRAIN["ops"]}, lambda _: None)
+    monkeypatch.undo()
+
+    def overdue() -> Any:
+        return json.loads(cluster.run("status", "--server", cluster.server, "--json")).get(
+            "overdue"
+        )
+
+    eventually(lambda: len(overdue() or []) >= 3)
+    assert overdue() == [["tor2", 2], ["tor2", 3], ["tor1", 1]]
+    assert client.submit([TURN_BACK], if_safe=True)[0].recorded
+    assert client.wait("spine1", 1).state == "gate_again"
+
+
 def test_a_deploy_confirms_no_inverse_of_a_change_that_another_has_seen_installed(
     cluster: Cluster, client: Client, monkeypatch: pytest.MonkeyPatch
 ) -> None:

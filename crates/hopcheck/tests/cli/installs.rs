@@ -33,3 +33,29 @@ fn a_wait_outlasts_a_leader_and_a_gateway_and_ends_with_a_confirmation_or_an_und
     assert_eq!(told(&cluster, "wait", "1", 3), "not_pending");
     cluster.run("confirm", &["tor1", "9"], "").exits(2);
 }
+
+#[test]
+fn the_commands_say_whether_their_sender_will_confirm() {
+    let cluster = Cluster::fabric(&[]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _entered = runtime.enter();
+    let client = Client::new(&Target::new(&cluster.server).unwrap());
+    let lineage = runtime.block_on(client.lineage()).unwrap();
+    let flags: [&[&str]; 5] = [
+        &[],
+        &["--atomic"],
+        &["--will-confirm"],
+        &["--will-confirm", "--atomic"],
+        &["--lineage", &lineage],
+    ];
+    for (seq, flags) in (1..).zip(flags) {
+        let line = change("tor1", seq, &[route(&format!("10.1.2.{seq}"), &["up1"])]);
+        cluster.run("submit", &[&["--if-safe", "-"], flags].concat(), &line).exits(0);
+    }
+    let undos: [&[&str]; 3] = [&["1"], &["2", "--will-confirm"], &["3"]];
+    for more in undos {
+        cluster.run("undo", &[&["tor1"], more].concat(), "").exits(0);
+    }
+    let read = runtime.block_on(client.changes_and_claim("tor1", Some(Seq(0)))).unwrap();
+    assert_eq!(read.awaited, [4, 5, 7, 8]);
+}

@@ -380,5 +380,8 @@ fn try_seeds(senders @ (_, will_confirm): (Sender, bool), is_short: bool) {
     // Each crash holds up nearly all the others for 40 s.
     assert!(installs > if will_confirm { 50 } else { 100 } * seeds);
     assert!(inverses.min(tunnels) > seeds && 3 * stalls.max(crashes) > seeds && made_way > 0);
-    assert_eq!((crashes > 0, lost_runs), (will_confirm, 0));
+    assert_eq!(crashes > 0, will_confirm);
+    // Those senders say so even of what they have confirmed.
+    let may_be_lost = if senders == (Sender::SaysNotInstalled, false) { runs / 20 } else { 0 };
+    assert!(lost_runs <= may_be_lost);
 }
