@@ -290,7 +290,8 @@ impl InheritedInstalls {
             }
             let (switch, seq, footprint) = name.expect("an overdue change is named");
             // The pages of places say which are still pending.
-            if stored.remove(&id).is_some() || position > through {
+            let place = stored.remove(&id);
+            if place.is_some() || position > through {
                 let mut known = None;
                 if table.overdue.len() < MOST_READ {
                     // It can do without, whatever the reason.
@@ -301,7 +302,8 @@ impl InheritedInstalls {
                 }
                 table.unread.extend(known.is_none().then_some((switch, id)));
                 let change = known.unwrap_or(PendingInstall::named(switch, seq));
-                table.add_overdue(id, footprint, PendingInstall { state, ..change });
+                let setback = place.flatten().map(Box::new);
+                table.add_overdue(id, footprint, PendingInstall { state, setback, ..change });
             }
         }
         let firsts = [

@@ -340,7 +340,11 @@ impl InstallTable {
     }
 
     pub(super) fn deny_all(&mut self, setback: Setback) {
-        self.deny_from(ChangeId::MIN, &Footprint::Everything, setback);
+        for rollback in self.deny_from(ChangeId::MIN, &Footprint::Everything, setback) {
+            if !self.get(rollback).1.state.goes_ahead_anyway() {
+                self.deny(rollback, setback);
+            }
+        }
     }
 
     pub(super) fn deny(&mut self, id: ChangeId, setback: Setback) {

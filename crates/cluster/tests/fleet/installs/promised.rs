@@ -54,6 +54,20 @@ fn nor_does_its_inverse() {
 }
 
 #[test]
+fn an_overdue_inverse_is_not_clear_under_any_leader_if_a_change_that_it_counted_on_has_failed() {
+    let mut world = promised(&[&out_of(A, "host")]);
+    world.confirm("s0", 1);
+    world.pass("s1", A);
+    world.must_be_clear("s1", 1);
+    world.roll_back("s0", 1);
+    world.take_back("s1", 1);
+    world.ticks(32 * SECOND);
+    world.replace_leader_after(0);
+    let inverse = world.wait("s0", 2);
+    assert_eq!(world.told(inverse), gate_again("s1 seq 1, which has been undone"));
+}
+
+#[test]
 fn an_undo_can_say_so_of_any_inverse() {
     for will_confirm in [false, true] {
         let mut world = ring_world();
