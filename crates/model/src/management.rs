@@ -10,7 +10,7 @@ use std::sync::Arc;
 use crate::json::Malformed;
 use crate::typos::exits;
 use crate::{
-    Action, Change, Filter, Interface, Name, Network, Op, Port, PortSet, Prefix, Role, Step,
+    Action, Change, Interface, Name, Network, Op, Port, PortSet, Prefix, Role, Step,
     SwitchId,
 };
 
@@ -80,7 +80,7 @@ impl PortRoles {
         let interfaces = &self.0.get(&change.switch)?.interfaces;
         change.ops.iter().enumerate().find_map(|(index, op)| {
             let Op::SetFilter(filter) = op else { return None };
-            if let Some(part) = filter.missed_part(network, change.switch) {
+            if let Some(part) = filter.missed_parts(network.switch(change.switch).ports.keys()).next() {
                 let problem = format!(
                     "its interface is on a LAN, so it would also meet the packets of {part:?}; add each such port to `ports`"
                 );
@@ -139,15 +139,6 @@ impl Ports {
         let carries = |it: &Interface| matches!(it.role, Role::Port | Role::Data | Role::Outside);
         self.interfaces.iter().any(|it| it.vrf == *vrf && carries(it))
             && !dst.is_some_and(|dst| management_reaches(subnets, dst))
-    }
-}
-
-impl Filter {
-    /// A port that stands for a neighbour of one of its own. Lowered filters tell those apart by right.
-    fn missed_part<'a>(&self, network: &'a Network, switch: SwitchId) -> Option<&'a Name> {
-        let own = self.ports.as_ref().filter(|_| !self.may_be_a_piece())?;
-        let is_part = |name: &str| name.split_once(TO).is_some_and(|it| own.contains(it.0));
-        network.switch(switch).ports.keys().find(|it| is_part(it) && !own.contains(it))
     }
 }
 

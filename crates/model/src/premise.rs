@@ -4,10 +4,12 @@
 //! ports are as they were dumped. A premise says how far those may change. One that holds has no
 //! effect at all, and one that is broken stands for an unmodelled rule.
 
-mod carried;
+mod daemon;
+mod earlier;
 mod exits;
 mod flush;
 mod lowered;
+mod ports;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -15,14 +17,18 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::daemon::DaemonRoutes;
 pub use self::exits::{DoubtedExits, ManagementPorts};
+pub use self::ports::{DumpedPort, PortState, Routing};
+use self::ports::{Ports, far_end, may_be_up};
 use crate::{Action, Hook, Match, Name, Op, PortSet, Prefix, Stage, Unmodelled, VrfId};
-use crate::{Filter, Network, Port, SwitchId, Target};
+use crate::{Filter, Network, SwitchId, Target};
 
 /// This and its parts are stored formats.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Premise {
     pub id: Name,
+    #[serde(deserialize_with = "earlier::deserialize")]
     pub claim: Claim,
     /// What rests on it, for people.
     pub why: String,
@@ -31,7 +37,8 @@ pub struct Premise {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Claim {
     /// One that is up counts as down if the far end of its link is, unless that end has a claim to
-    /// be down. Then both were dumped, and their changes only come one after the other.
+    /// be down. Then both were dumped, and their changes only come one after the other. One that is down
+    /// counts as up once an opening by hand may have given it a carrier.
     Port { port: Name, up: bool },
     /// It speaks for the addresses of its prefix that have no longer one with the same subject.
     Routes { subject: Subject, vrf: VrfId, dst: Prefix, arrivals: Option<PortSet>, leads: Leads },
@@ -44,6 +51,12 @@ pub enum Claim {
     /// or those `within` a prefix. So such a choice is in doubt while the far end of its link is down, as
     /// for [`Claim::Port`], or while it is down itself if it wasn't `up` when it was dumped.
     Multipath { port: Name, up: bool, within: Option<Prefix> },
+    /// The port's state, and what becomes of its routes, as a dump or an agent last had them.
+    Dumped(DumpedPort),
+    /// The port is down whenever the other is.
+    Carried { port: Name, by: Name },
+    /// A daemon or a next-hop object keeps these routes. With any such claim, all others are static.
+    Daemon(DaemonRoutes),
 }
 
 /// The packets that are in doubt where a route breaks a claim. `arrivals` may limit them further.
@@ -59,6 +72,8 @@ pub enum Subject {
     /// Those for these other addresses. No longer premise takes its place, and a route around its
     /// prefix counts as one for that very prefix.
     Prefix(Prefix),
+    /// The same, in another VRF than the route's.
+    InVrf(VrfId, Prefix),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -77,6 +92,17 @@ pub type Longest<'a> = Option<(Prefix, &'a Action)>;
 type ById = BTreeMap<Name, Arc<Premise>>;
 type Groups = BTreeMap<Name, PortSet>;
 
+impl Subject {
+    /// The other addresses that it names, for a claim about this VRF's routes.
+    pub fn others(self, own: VrfId) -> Option<(VrfId, Prefix)> {
+        match self {
+            Subject::Prefix(dst) => Some((own, dst)),
+            Subject::InVrf(vrf, dst) => Some((vrf, dst)),
+            _ => None,
+        }
+    }
+}
+
 impl Claim {
     pub fn key(&self) -> Option<(VrfId, Prefix)> {
         if let Claim::Routes { vrf, dst, .. } = *self { Some((vrf, dst)) } else { None }
@@ -87,13 +113,19 @@ impl Claim {
         match self {
             Claim::Routes { vrf, dst, .. } => Match::route(*vrf, *dst),
             Claim::Filter(filter) => filter.matching,
-            Claim::Port { .. } | Claim::Multipath { .. } | Claim::Lowered => Match::ANY,
+            Claim::Daemon(routes) => Match { vrf: Some(routes.vrf), ..Match::ANY },
+            _ => Match::ANY,
         }
+    }
+
+    /// The other addresses that it puts in doubt.
+    pub fn others(&self) -> Option<(VrfId, Prefix)> {
+        if let Claim::Routes { subject, vrf, .. } = *self { subject.others(vrf) } else { None }
     }
 
     /// Whether a route that breaks it casts doubt on packets for other destinations than its own.
     pub fn reaches_far(&self) -> bool {
-        matches!(self, Claim::Routes { subject: Subject::Sources | Subject::Prefix(_), .. })
+        matches!(self, Claim::Routes { subject: Subject::Sources, .. }) || self.others().is_some()
     }
 
     pub fn admits(&self, route: Longest, groups: &Groups) -> bool {
@@ -103,7 +135,7 @@ impl Claim {
         };
         let ports = ports_of(action, groups);
         let meets = |set: &PortSet| ports.is_some_and(|it| it.iter().any(|it| set.contains(it)));
-        let is_own = prefix == *dst || matches!(subject, Subject::Prefix(_));
+        let is_own = prefix == *dst || self.others().is_some();
         match (leads, action) {
             (Leads::Exactly(Some(Action::Ports(own))), Action::Group(_)) => {
                 is_own && ports == Some(own)
@@ -127,16 +159,10 @@ fn ports_of<'a>(action: &'a Action, groups: &'a Groups) -> Option<&'a PortSet> {
 }
 
 /// Whether the far end of the port's link is down, with no claim to be.
-fn is_cut<'a>(
-    (network, switch): (&Network, SwitchId),
-    port: &Name,
-    of: impl Fn(SwitchId) -> (&'a BTreeSet<Name>, &'a Premises),
-) -> bool {
-    let Some(Port::Link { peer, peer_port }) = network.switch(switch).ports.get(port) else {
-        return false;
-    };
-    let ((down, premises), claim) = (of(*peer), Claim::Port { port: peer_port.clone(), up: false });
-    down.contains(peer_port) && !premises.of_ports.values().any(|it| it.claim == claim)
+fn is_cut<'a>(at: (&Network, SwitchId), port: &Name, of: impl Fn(SwitchId) -> Ports<'a>) -> bool {
+    let Some((peer, far)) = far_end(at, port) else { return false };
+    let ((down, premises), claim) = (of(peer), Claim::Port { port: far.clone(), up: false });
+    down.contains(far) && !premises.of_ports.values().any(|it| it.claim == claim)
 }
 
 impl Filter {
@@ -161,6 +187,7 @@ pub struct Premises {
     by_id: ById,
     of_routes: BTreeMap<(VrfId, Prefix), ById>,
     of_ports: ById,
+    of_daemon: ById,
     lowered: ById,
 }
 
@@ -193,12 +220,10 @@ impl Premises {
 
     /// The other prefixes whose routes have a say in what becomes of packets for this one.
     pub fn keys_for(&self, vrf: VrfId, host: Prefix) -> impl Iterator<Item = (VrfId, Prefix)> {
-        self.about_routes().filter_map(move |it| match it.claim {
-            Claim::Routes { subject: Subject::Prefix(other), .. } if other.covers(host) => {
-                it.claim.key().filter(|key| key.0 == vrf)
-            }
-            _ => None,
-        })
+        let bears = move |it: &&Arc<Premise>| {
+            it.claim.others().is_some_and(|other| other.0 == vrf && other.1.covers(host))
+        };
+        self.about_routes().filter(bears).filter_map(|it| it.claim.key())
     }
 
     /// Sets or deletes one, and says whether that made a difference.
@@ -221,7 +246,8 @@ impl Premises {
     fn index_for(&mut self, claim: &Claim) -> Option<&mut ById> {
         match *claim {
             Claim::Routes { vrf, dst, .. } => Some(self.of_routes.entry((vrf, dst)).or_default()),
-            Claim::Port { .. } | Claim::Multipath { .. } => Some(&mut self.of_ports),
+            Claim::Port { .. } | Claim::Multipath { .. } | Claim::Dumped(_) | Claim::Carried { .. } => Some(&mut self.of_ports),
+            Claim::Daemon(_) => Some(&mut self.of_daemon),
             Claim::Lowered => Some(&mut self.lowered),
             Claim::Filter(_) => None,
         }
@@ -259,7 +285,7 @@ impl Premises {
                 Subject::Destinations => is_first(0),
                 Subject::Sources => is_first(1),
                 Subject::Route => is_first(2),
-                Subject::Prefix(_) => true,
+                Subject::Prefix(_) | Subject::InVrf(..) => true,
             };
             if !is_longest || premise.claim.admits(route, groups) {
                 continue;
@@ -267,6 +293,7 @@ impl Premises {
             let matching = match subject {
                 Subject::Sources => Match { vrf: Some(vrf), src: Some(at.into()), ..Match::ANY },
                 Subject::Prefix(other) => Match::route(vrf, other),
+                Subject::InVrf(vrf, other) => Match::route(vrf, other),
                 _ => Match::route(vrf, at),
             };
             let hook = match arrivals.clone() {
@@ -283,15 +310,14 @@ impl Premises {
     /// The rules that stand for a switch's claims about ports. `of` gives any switch's ports that are
     /// down, and its premises.
     pub fn broken_by_ports<'a>(
-        (network, switch): (&Network, SwitchId),
-        of: impl Fn(SwitchId) -> (&'a BTreeSet<Name>, &'a Premises),
+        at @ (_, switch): (&Network, SwitchId),
+        of: impl Fn(SwitchId) -> Ports<'a>,
     ) -> Vec<Unmodelled> {
         let (down, own) = of(switch);
-        let is_broken = |premise: &&Arc<Premise>| {
-            let Claim::Port { port, up } = &premise.claim else {
-                return premise.is_broken_by_shuts(down);
-            };
-            *up == down.contains(port) || *up && is_cut((network, switch), port, &of)
+        let is_broken = |premise: &&Arc<Premise>| match &premise.claim {
+            Claim::Port { port, up: true } => down.contains(port) || is_cut(at, port, &of),
+            Claim::Port { port, up: false } => !down.contains(port) || may_be_up(at, port, &of),
+            claim => claim.is_broken_by_shuts(down),
         };
         own.of_ports.values().filter(is_broken).map(|it| it.rule(Match::ANY, None)).collect()
     }

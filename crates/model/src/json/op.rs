@@ -6,7 +6,7 @@ use super::field::{Field, Names, Object, Ports, Text, forbid, port_set};
 use super::list::List;
 use super::matching::{RawMatch, match_field};
 use crate::{Action, Filter, Hook, Interface, Name, Op, Prefix, Stage, Unmodelled, VrfId};
-use crate::{Claim, Leads, Premise, Subject, limits};
+use crate::{Claim, DaemonRoutes, DumpedPort, Family, Leads, Premise, Subject, limits};
 use serde::Deserialize;
 use std::sync::Arc;
 
@@ -65,6 +65,12 @@ pub struct RawOp<'a> {
     subnet: Field<bool>,
     lowered: Field<bool>,
     multipath: Field<bool>,
+    state: Field<Text<'a>>,
+    needs_carrier: Field<List<u8, 2>>,
+    routing: Field<Text<'a>>,
+    carried_by: Field<Text<'a>>,
+    daemon: Field<List<(Prefix, u8), { limits::ENTRIES }>>,
+    subject_vrf: Field<Text<'a>>,
 }
 
 impl RawOp<'_> {
@@ -143,6 +149,12 @@ impl RawOp<'_> {
             ("subnet", self.subnet.0.is_some()),
             ("lowered", self.lowered.0.is_some()),
             ("multipath", self.multipath.0.is_some()),
+            ("state", self.state.0.is_some()),
+            ("needs_carrier", self.needs_carrier.0.is_some()),
+            ("routing", self.routing.0.is_some()),
+            ("carried_by", self.carried_by.0.is_some()),
+            ("daemon", self.daemon.0.is_some()),
+            ("subject_vrf", self.subject_vrf.0.is_some()),
         ];
         forbid(&left_over, &name.0).map(|()| op)
     }
@@ -168,8 +180,12 @@ impl RawOp<'_> {
         Ok(all.0.into_iter().map(|it| it.0).collect())
     }
 
+    fn vrf(&mut self, network: &impl Names) -> Result<VrfId, Malformed> {
+        self.vrf.0.take().unwrap_or(Text("default".into())).vrf(network)
+    }
+
     fn route_key(&mut self, network: &impl Names) -> Result<(VrfId, Prefix), Malformed> {
-        let vrf = self.vrf.0.take().unwrap_or(Text("default".into())).vrf(network)?;
+        let vrf = self.vrf(network)?;
         let dst = self.dst.require("dst", "\"10.1.0.0/24\"")?;
         Ok((vrf, dst.0.parse().map_err(|error| Malformed::new("dst", error))?))
     }
@@ -186,18 +202,35 @@ impl RawOp<'_> {
         if self.priority.0.is_some() {
             return self.filter(id.clone(), network).map(Claim::Filter);
         }
+        if let Some(List(mut prefixes)) = self.daemon.0.take() {
+            let ports = port_set(&self.ports.require("ports", "[\"up1\", \"up2\"]")?)?;
+            prefixes.sort_unstable();
+            return Ok(Claim::Daemon(DaemonRoutes { vrf: self.vrf(network)?, ports, prefixes }));
+        }
         if let Some(port) = self.port.0.take() {
-            let (port, up) = (port.name("port")?, self.up.require("up", "true")?);
+            let port = port.name("port")?;
+            if let Some(by) = self.carried_by.0.take() {
+                return Ok(Claim::Carried { port, by: by.name("carried_by")? });
+            }
+            if let Some(state) = self.state.0.take() {
+                return self.dumped_port(port, state).map(Claim::Dumped);
+            }
+            let up = self.up.require("up", "true")?;
             if self.multipath.0.take() != Some(true) {
                 return Ok(Claim::Port { port, up });
             }
             let within = self.dst.0.take().map(|it| it.0.parse()).transpose();
             let within = within.map_err(|error| Malformed::new("dst", error))?;
-            return Ok(Claim::Multipath { port, up, within });
+            return Ok(Claim::Multipath { port, up, within }.converted());
         }
         let subject = self.subject.require("subject", "\"destinations\"")?;
-        let subject =
-            subject.0.parse().map(Subject::Prefix).or_else(|_| subject.word("subject"))?;
+        let subject = match subject.0.parse() {
+            Ok(others) => match self.subject_vrf.0.take() {
+                Some(vrf) => Subject::InVrf(vrf.vrf(network)?, others),
+                None => Subject::Prefix(others),
+            },
+            Err(_) => subject.word("subject")?,
+        };
         let (vrf, dst) = self.route_key(network)?;
         let arrivals = self.ports.0.take().map(|ports| port_set(&ports)).transpose()?;
         let leads = match self.never.0.take() {
@@ -216,6 +249,22 @@ impl RawOp<'_> {
             None => Leads::Exactly(None),
         };
         Ok(Claim::Routes { subject, vrf, dst, arrivals, leads })
+    }
+
+    fn dumped_port(&mut self, port: Name, state: Text) -> Result<DumpedPort, Malformed> {
+        let family = |version: &u8| match version {
+            4 => Ok(Family::V4),
+            6 => Ok(Family::V6),
+            _ => Err(Malformed::new("needs_carrier", "it lists versions of IP; use 4 and 6")),
+        };
+        let versions = self.needs_carrier.0.take().unwrap_or_default();
+        let routing = self.routing.0.take().map(|it| it.word("routing")).transpose()?;
+        Ok(DumpedPort {
+            port,
+            state: state.word("state")?,
+            needs_carrier: versions.iter().map(family).collect::<Result<_, _>>()?,
+            routing: routing.unwrap_or_default(),
+        })
     }
 
     fn hook(&mut self) -> Result<Option<Hook>, Malformed> {

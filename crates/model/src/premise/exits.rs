@@ -6,22 +6,33 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::flush::Flushed;
-use super::{Claim, Groups, Premise, Premises, Subject, is_cut, ports_of};
+use super::flush::{Flushed, subnets_of};
+use super::{Claim, DaemonRoutes, Groups, PortState, Ports, Premise, Routing, Subject};
+use super::{far_end, is_cut, may_be_up, ports_of};
 use crate::{Action, Filter, Hook, Interface, Match, Name, Network, Port, PortSet, Prefix, Role};
-use crate::{SwitchId, Target, Unmodelled, VrfId, management_reaches};
+use crate::{Family, SwitchId, Target, Unmodelled, VrfId, management_reaches};
+
+const MAY_BE_UP: &str = "it may be up, since a port that it waited for has been opened; \
+    set all those ports up in one step, at both ends of a link";
+const STATIC: &str = "Linux goes on using this port in a static multipath route while it has no carrier";
 
 /// One switch's.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DoubtedExits {
     /// The [`Claim::Multipath`]s whose ports have no carrier.
     carrierless: Vec<Arc<Premise>>,
-    /// The switch's ports that are down, if there is such a claim.
+    /// Beside a daemon's routes, the ports with no carrier that the static ones go on using, by family.
+    carrierless_for_static: Vec<(Name, Family)>,
+    /// The daemon's routes by those.
+    daemon_routes: Vec<DaemonRoutes>,
+    /// The switch's ports that are down, if any has no carrier.
     down: BTreeSet<Name>,
     /// Its management ports, unless it has premises that say where they lead.
     management: ManagementPorts,
     vrfs: Vec<VrfId>,
     flushed: Flushed,
+    /// The ports that may be up after all, each with its link's subnets, which come and go with it.
+    maybe_up: BTreeMap<Name, Vec<Prefix>>,
 }
 
 /// All that a switch's interfaces have to say in a verdict.
@@ -49,21 +60,41 @@ impl ManagementPorts {
 impl DoubtedExits {
     /// `of` gives any switch's ports that are down, and its premises.
     pub fn of<'a>(
-        (network, switch): (&Network, SwitchId),
+        at @ (network, switch): (&Network, SwitchId),
         interfaces: &[Interface],
-        of: impl Fn(SwitchId) -> (&'a BTreeSet<Name>, &'a Premises),
+        of: impl Fn(SwitchId) -> Ports<'a>,
     ) -> Self {
         let (down, premises) = of(switch);
         let lacks_carrier = |premise: &&Arc<Premise>| match &premise.claim {
             // A port that has been shut since it was dumped is one that the device passes over too.
             Claim::Multipath { port, up, .. } if down.contains(port) => !up,
-            Claim::Multipath { port, .. } => is_cut((network, switch), port, &of),
+            Claim::Multipath { port, .. } => is_cut(at, port, &of),
             _ => false,
         };
         let carrierless = Vec::from_iter(premises.of_ports.values().filter(lacks_carrier).cloned());
-        let down = if carrierless.is_empty() { BTreeSet::new() } else { down.clone() };
-        let flushed = Flushed::of((network, switch), interfaces, &of);
-        let mut exits = Self { carrierless, down, flushed, ..Self::default() };
+        let mut exits = Self { carrierless, flushed: Flushed::of(at, interfaces, &of), ..Self::default() };
+        for own @ super::DumpedPort { port, state, .. } in premises.dumped_ports() {
+            let is_linked = far_end(at, port).is_some();
+            if may_be_up(at, port, &of) {
+                let subnets = subnets_of(interfaces, port).filter(|_| is_linked);
+                exits.maybe_up.insert(port.clone(), subnets.collect());
+            }
+            let lacks_carrier = || match down.contains(port) {
+                true => is_linked && *state == PortState::NoCarrier,
+                false => is_cut(at, port, &of),
+            };
+            if own.routing == Routing::Daemon && !premises.of_daemon.is_empty() && lacks_carrier() {
+                let families = Family::ALL.into_iter().filter(|it| !own.needs_carrier.contains(it));
+                exits.carrierless_for_static.extend(families.map(|it| (port.clone(), it)));
+            }
+        }
+        let uses_one = |it: &&DaemonRoutes| {
+            it.ports.len() > 1 && exits.carrierless_for_static.iter().any(|own| it.ports.contains(&own.0))
+        };
+        exits.daemon_routes = premises.daemon_routes().filter(uses_one).cloned().collect();
+        if !exits.carrierless.is_empty() || !exits.carrierless_for_static.is_empty() {
+            exits.down = down.clone();
+        }
 
         let mut management = ManagementPorts::of(interfaces);
         let ports = &network.switch(switch).ports;
@@ -79,7 +110,7 @@ impl DoubtedExits {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.carrierless.is_empty() && self.vrfs.is_empty() && self.flushed.is_empty()
+        self.carrierless.is_empty() && self.carrierless_for_static.is_empty() && self.vrfs.is_empty() && self.flushed.is_empty() && self.maybe_up.is_empty()
     }
 
     pub fn has_flushed_any(&self) -> bool {
@@ -99,9 +130,12 @@ impl DoubtedExits {
         groups: &Groups,
         routes: impl Fn(Prefix) -> Option<Action>,
     ) -> Option<Unmodelled> {
-        let (id, why) = match self.has_flushed(key, action, groups) {
-            true => self.flushed.falls_back(key, groups, routes).then(|| Flushed::doubt(dst))?,
-            false => self.doubt(Target { vrf: Some(vrf), dst }, ports_of(action, groups)?)?,
+        let (id, why) = if self.has_flushed(key, action, groups) {
+            let falls_back = self.flushed.falls_back(key, groups, routes).then(|| Flushed::doubt(dst));
+            falls_back.or_else(|| self.doubt_opened(dst, ports_of(action, groups)?))?
+        } else {
+            let exits = ports_of(action, groups)?;
+            self.doubt(Target { vrf: Some(vrf), dst }, exits).or_else(|| self.doubt_static(key, exits))?
         };
         let hook = Some(Hook::Route { length: dst.length() });
         Some(Unmodelled { id, matching: Match::route(vrf, dst), hook, why })
@@ -121,16 +155,36 @@ impl DoubtedExits {
         filters.into_iter().take_while(|_| !self.is_empty()).filter_map(rule).collect()
     }
 
+    fn doubt_opened(&self, dst: Prefix, exits: &PortSet) -> Option<(Name, String)> {
+        let (port, _) = self.maybe_up.iter().find(|(port, subnets)| {
+            exits.contains(port) && !subnets.iter().any(|it| it.covers(dst))
+        })?;
+        Some((format!("route by {port}").into(), MAY_BE_UP.into()))
+    }
+
+    /// Whether a choice of ports has this one, and another that isn't down.
+    fn shares(&self, port: &Name, exits: &PortSet) -> bool {
+        exits.contains(port) && exits.iter().any(|it| it != port && !self.down.contains(it))
+    }
+
+    fn doubt_static(&self, key: (VrfId, Prefix), exits: &PortSet) -> Option<(Name, String)> {
+        let mut all = self.carrierless_for_static.iter();
+        let (port, _) = all.find(|it| it.1 == key.1.family() && self.shares(&it.0, exits))?;
+        let is_static = !self.daemon_routes.iter().any(|it| it.has(key, exits));
+        is_static.then(|| (format!("multipath {port}").into(), STATIC.into()))
+    }
+
     /// The id and the reason of a rule for these destinations, if they leave by these ports.
     fn doubt(&self, Target { vrf, dst }: Target, exits: &PortSet) -> Option<(Name, String)> {
+        if let Some(doubt) = self.doubt_opened(dst, exits) {
+            return Some(doubt);
+        }
         if self.flushed.has_all(exits, dst) {
             return Some(Flushed::doubt(dst));
         }
         let shares_with_a_dead_port = |premise: &&Arc<Premise>| {
             let Claim::Multipath { port, within, .. } = &premise.claim else { return false };
-            within.is_none_or(|it| it.overlaps(dst))
-                && exits.contains(port)
-                && exits.iter().any(|it| it != port && !self.down.contains(it))
+            within.is_none_or(|it| it.overlaps(dst)) && self.shares(port, exits)
         };
         if let Some(premise) = self.carrierless.iter().find(shares_with_a_dead_port) {
             return Some((premise.id.clone(), premise.why.clone()));

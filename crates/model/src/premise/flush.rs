@@ -4,87 +4,54 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Claim, Groups, Leads, Premise, Premises, Subject, ports_of};
-use crate::{Action, Family, Interface, Name, Network, Port, PortSet, Prefix, SwitchId, VrfId};
+use super::{Claim, Groups, Leads, PortState, Ports, Routing, Subject, far_end, ports_of};
+use crate::{Action, Family, Interface, Name, Network, PortSet, Prefix, SwitchId, VrfId};
 
-/// Such a premise is stored as a [`Claim::Multipath`] whose port has this ending. No switch has that
-/// port, so earlier releases read the claim and never find it broken.
-const ENDING: &str = " (flush)";
 const WHY: &str = "a shut port's routes go with it, and others take their packets; \
     delete those routes in the same change";
-
-impl Premise {
-    /// Says that a port's routes go once it is shut, and in these families once its far end is. If it
-    /// isn't `up`, the routes show that already.
-    pub fn of_flush(port: &Name, up: bool, without_carrier: &BTreeSet<Family>) -> Premise {
-        let within = match Vec::from_iter(without_carrier)[..] {
-            // No forwarded packet has this address.
-            [] => Some(Prefix::host(Family::V4, 0)),
-            [&only] => Some(Prefix::all(only)),
-            _ => None,
-        };
-        let claim = Claim::Multipath { port: format!("{port}{ENDING}").into(), up, within };
-        Premise { id: id_of(port), claim, why: "a shut port's routes go with it".into() }
-    }
-
-    pub fn is_of_a_flush_of(&self, port: &str) -> bool {
-        self.id == id_of(port)
-    }
-}
-
-impl Premises {
-    /// `None` if no dump or agent has given the port's state.
-    pub fn was_dumped_up(&self, port: &str) -> Option<bool> {
-        let Claim::Multipath { up, .. } = self.by_id.get(&id_of(port))?.claim else { return None };
-        Some(up)
-    }
-
-    /// Whether they show Linux with routes that no daemon mends, or puts back.
-    pub fn is_of_static_routes(&self, (network, switch): (&Network, SwitchId)) -> bool {
-        let ports = &network.switch(switch).ports;
-        let mut claims = self.of_ports.values().map(|it| &it.claim);
-        claims.any(|it| matches!(it, Claim::Multipath { port, .. } if ports.contains_key(port)))
-    }
-}
-
-fn id_of(port: &str) -> Name {
-    format!("flush {port}").into()
-}
 
 /// The ports of one switch that have lost their routes since it was dumped.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Flushed {
-    /// Each with the prefix that holds those routes, unless they are all.
-    ports: BTreeMap<Name, Option<Prefix>>,
+    ports: BTreeMap<Name, Lost>,
     /// A link's subnet is delivered with no port, and goes with this one.
     subnets: BTreeMap<(VrfId, Prefix), Name>,
     /// The routes that hide another, if there is such a port.
     primaries: BTreeSet<(VrfId, Prefix)>,
 }
 
+/// Which of a port's routes have gone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Lost {
+    families: BTreeSet<Family>,
+    /// If a daemon may have withdrawn the others: the port's subnets, whose routes are the kernel's.
+    all_but: Option<Vec<Prefix>>,
+}
+
 impl Flushed {
     pub fn of<'a>(
-        (network, switch): (&Network, SwitchId),
+        at @ (network, switch): (&Network, SwitchId),
         interfaces: &[Interface],
-        of: impl Fn(SwitchId) -> (&'a BTreeSet<Name>, &'a Premises),
+        of: impl Fn(SwitchId) -> Ports<'a>,
     ) -> Self {
         let ((down, premises), mut all) = (of(switch), Self::default());
-        // A far end that was dumped as down is followed by this switch's own dump.
-        let is_cut_by_hand = |port: &str| match network.switch(switch).ports.get(port) {
-            Some(Port::Link { peer, peer_port }) if of(*peer).0.contains(peer_port) => {
-                let far = of(*peer).1.by_id.get(&id_of(peer_port));
-                !far.is_some_and(|it| matches!(it.claim, Claim::Multipath { up: false, .. }))
-            }
-            _ => false,
-        };
-        for premise in premises.of_ports.values() {
-            let Claim::Multipath { port, up: true, within } = &premise.claim else { continue };
-            match port.strip_suffix(ENDING) {
-                Some(port) if down.contains(port) => _ = all.ports.insert(port.into(), None),
-                Some(port) if within.is_none_or(|it| it.length() == 0) && is_cut_by_hand(port) => {
-                    all.ports.insert(port.into(), *within);
+        for own in premises.dumped_ports() {
+            let was_up = own.state == PortState::Up;
+            // A far end that was dumped as down is followed by this switch's own dump.
+            let is_cut_by_hand = |(peer, far): (_, &Name)| {
+                of(peer).0.contains(far) && !(was_up && of(peer).1.was_dumped_down(far))
+            };
+            let lost = match down.contains(&own.port) {
+                true if was_up => Lost { families: Family::ALL.into(), all_but: None },
+                false if far_end(at, &own.port).is_some_and(is_cut_by_hand) => {
+                    let subnets = || subnets_of(interfaces, &own.port).collect();
+                    let all_but = (own.routing == Routing::Daemon).then(subnets);
+                    Lost { families: own.needs_carrier.clone(), all_but }
                 }
-                _ => {}
+                _ => continue,
+            };
+            if !lost.families.is_empty() || lost.all_but.is_some() {
+                all.ports.insert(own.port.clone(), lost);
             }
         }
         if all.is_empty() {
@@ -106,7 +73,10 @@ impl Flushed {
     }
 
     fn has_lost(&self, port: &str, dst: Prefix) -> bool {
-        self.ports.get(port).is_some_and(|within| within.is_none_or(|it| it.overlaps(dst)))
+        self.ports.get(port).is_some_and(|Lost { families, all_but }| {
+            families.contains(&dst.family())
+                || all_but.as_ref().is_some_and(|all| !all.iter().any(|it| it.covers(dst)))
+        })
     }
 
     /// Whether a rule for these destinations has none of these ports left.
@@ -145,6 +115,11 @@ impl Flushed {
     pub fn doubt(dst: Prefix) -> (Name, String) {
         (format!("flushed route {dst}").into(), WHY.into())
     }
+}
+
+pub(super) fn subnets_of<'a>(all: &'a [Interface], port: &'a str) -> impl Iterator<Item = Prefix> {
+    let name = port.split_once(crate::TO).map_or(port, |it| it.0);
+    all.iter().filter(move |it| it.name == name).flat_map(|it| &it.addresses).map(|it| it.subnet())
 }
 
 impl Claim {

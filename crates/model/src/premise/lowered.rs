@@ -6,12 +6,14 @@
 //!
 //! The filters that come of one rule are its *pieces*, and their ids say so. A device can't lose one
 //! piece alone, so an edit of any puts them all in doubt.
+//!
+//! Even a deny does more than it says behind source NAT, and any filter does on a LAN.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::{Claim, Premises};
-use crate::{Action, Filter, Match, Name, Stage, Unmodelled};
+use crate::{Action, Filter, Hook, Match, Name, Stage, TO, Unmodelled};
 
 const LEAVING: &str = ", leaving";
 
@@ -41,11 +43,64 @@ impl Filter {
     pub fn is_deny_on_top(&self) -> bool {
         self.action == Action::Deny && self.priority >= 0
     }
+
+    /// Those of these ports that stand for a neighbour of one of its own, and that it leaves out.
+    /// Lowered filters tell those apart by right.
+    pub(crate) fn missed_parts<'a>(
+        &self,
+        all: impl Iterator<Item = &'a Name>,
+    ) -> impl Iterator<Item = &'a Name> {
+        let own = self.ports.clone().filter(|_| !self.may_be_a_piece()).unwrap_or_default();
+        all.filter(move |it| it.split_once(TO).is_some_and(|it| own.contains(it.0)) && !own.contains(it))
+    }
+
+    pub fn translates_sources(&self) -> bool {
+        self.action.rewrite().is_some_and(|it| it.set.src.is_some() || it.set.sport.is_some())
+    }
+
+    /// Whether a deny on top sees another source as an `out` filter than it does ahead of this one.
+    fn differs_behind(&self, nat: &Filter) -> bool {
+        let (Some(rewrite), Match { src, sport, dst, .. }) = (nat.action.rewrite(), self.matching) else {
+            return false;
+        };
+        let tells_apart = src.is_some() && rewrite.set.src.is_some()
+            || sport != Match::ANY.sport && rewrite.set.sport.is_some();
+        let dst = dst.filter(|_| rewrite.set.dst.is_none());
+        tells_apart && nat.matching.overlaps(&Match { dst, ..Match::ANY })
+    }
 }
 
 impl Premises {
     pub fn is_lowered(&self) -> bool {
         !self.lowered.is_empty()
+    }
+
+    /// Whether an edit of a filter can bring a rule.
+    pub fn bear_on_filters(&self) -> bool {
+        self.is_lowered() || self.carried_ports().any(|it| it.0.contains(TO))
+    }
+
+    /// The rules for what a filter by hand does beyond its match and its ports.
+    fn beyond(&self, filter: &Filter) -> Vec<Unmodelled> {
+        let rule = |what: String, matching, ports, why: &str| {
+            let hook = Some(Hook::Filter { stage: filter.stage, priority: i64::MAX, ports });
+            Unmodelled { id: format!("filter {}, {what}", filter.id).into(), matching, hook, why: why.into() }
+        };
+        let parts = filter.missed_parts(self.carried_ports().map(|it| it.0));
+        let mut rules = Vec::from_iter(BTreeSet::from_iter(parts).into_iter().map(|part| {
+            let why = "its interface is on a LAN, so it also meets this port's packets; add the port to `ports`";
+            rule(format!("on {part}"), filter.matching, Some([part].into_iter().collect()), why)
+        }));
+        let is_an_out_deny = filter.stage == Stage::Out && filter.is_deny_on_top();
+        let mut all = self.lowered_filters().take_while(|_| is_an_out_deny);
+        rules.extend(all.find(|it| filter.differs_behind(it)).map(|nat| {
+            let why = "it would see the source that NAT sets, and a rule above the switch's own the first; \
+                deny at `in`, or use `hopcheck agent --propose`";
+            let family = filter.matching.src.map(|it| crate::Prefix::all(it.enclosing().family()).into());
+            let matching = Match { src: family, sport: Match::ANY.sport, ..filter.matching };
+            rule(format!("behind {}", nat.id), matching, filter.ports.clone(), why)
+        }));
+        rules
     }
 
     /// The value that lowering gave the filter with this id.
@@ -66,9 +121,12 @@ impl Premises {
         is_held: impl Fn(&Match) -> bool,
     ) -> Vec<Unmodelled> {
         let lowered = self.lowered_filter(id).map(|it| &**it);
-        let Some(premise) = self.lowered.values().next().filter(|_| lowered != present) else {
+        if lowered == present {
             return Vec::new();
-        };
+        }
+        let held = present.filter(|it| !it.matching.is_empty() && is_held(&it.matching));
+        let beyond = held.map(|it| self.beyond(it)).unwrap_or_default();
+        let Some(premise) = self.lowered.values().next() else { return beyond };
         let sides = [("removed", lowered), ("added", present.filter(|it| !it.is_deny_on_top()))];
         let rules = sides.into_iter().filter_map(|(how, filter)| {
             let matching =
@@ -77,7 +135,7 @@ impl Premises {
             let rule = premise.rule(matching, None);
             Some(Unmodelled { id: format!("filter {id}, {how} by hand").into(), ..rule })
         });
-        rules.collect()
+        rules.chain(beyond).collect()
     }
 
     /// The rules that stand for the pieces that are left of a rule, unless the switch `has` them all.
@@ -108,7 +166,7 @@ impl Premises {
         filters: impl IntoIterator<Item = &'a Filter>,
         is_held: impl Fn(&Match) -> bool,
     ) -> Vec<Unmodelled> {
-        if !self.is_lowered() {
+        if !self.bear_on_filters() {
             return Vec::new();
         }
         let present = BTreeMap::from_iter(filters.into_iter().map(|it| (&it.id, it)));

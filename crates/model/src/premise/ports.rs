@@ -1,0 +1,157 @@
+//! What a dump or an agent has said of a port, beside the state that changes by hand give it.
+//!
+//! The tables can't tell a shut port from one with no carrier, and the second comes up by itself. So
+//! once a port that was dumped as down is set up by hand, the ports that waited for it are in doubt.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Claim, Premise, Premises};
+use crate::{Family, Name, Network, Port, SwitchId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DumpedPort {
+    pub port: Name,
+    pub state: PortState,
+    /// All its routes go once it is shut, and those of these families once it has no carrier.
+    pub needs_carrier: BTreeSet<Family>,
+    pub routing: Routing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PortState {
+    Up,
+    /// It is down, and isn't known to be shut.
+    NoCarrier,
+    Shut,
+}
+
+/// What looks after a switch's routes when a port goes down and comes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Routing {
+    /// It puts them back from its configuration.
+    #[default]
+    Configured,
+    /// Linux by itself puts back only the port's subnets.
+    Kernel,
+    /// Linux, with some routes that a daemon or a next-hop object withdraws once there is no carrier.
+    Daemon,
+}
+
+/// A switch's ports that are down, and its premises.
+pub type Ports<'a> = (&'a BTreeSet<Name>, &'a Premises);
+
+impl Premise {
+    pub fn of_dumped(dumped: DumpedPort) -> Premise {
+        let id = format!("flush {}", dumped.port).into();
+        Premise { id, claim: Claim::Dumped(dumped), why: "a shut port's routes go with it".into() }
+    }
+
+    pub fn of_carried(port: &Name, by: &Name) -> Premise {
+        Premise {
+            id: format!("{port} (goes down with) {by}").into(),
+            claim: Claim::Carried { port: port.clone(), by: by.clone() },
+            why: format!("{port:?} is down whenever {by:?} is; set both in the same change"),
+        }
+    }
+}
+
+impl Claim {
+    /// Whether it is a [`Claim::Carried`] that is broken while just these ports are down.
+    pub fn is_broken_by_shuts(&self, down: &BTreeSet<Name>) -> bool {
+        matches!(self, Claim::Carried { port, by } if down.contains(by) && !down.contains(port))
+    }
+}
+
+impl Premises {
+    pub fn dumped_ports(&self) -> impl Iterator<Item = &DumpedPort> {
+        self.of_ports.values().filter_map(|it| match &it.claim {
+            Claim::Dumped(dumped) => Some(dumped),
+            _ => None,
+        })
+    }
+
+    /// `None` if no dump or agent has given the port's state.
+    pub fn dumped(&self, port: &str) -> Option<&DumpedPort> {
+        self.dumped_ports().find(|it| it.port == port)
+    }
+
+    pub fn dumped_state(&self, port: &str) -> Option<PortState> {
+        self.dumped(port).map(|it| it.state)
+    }
+
+    pub fn was_dumped_down(&self, port: &str) -> bool {
+        self.dumped_state(port).is_some_and(|it| it != PortState::Up)
+    }
+
+    /// Each port that goes down with another, and that one.
+    pub(super) fn carried_ports(&self) -> impl Iterator<Item = (&Name, &Name)> {
+        self.of_ports.values().filter_map(|it| match &it.claim {
+            Claim::Carried { port, by } => Some((port, by)),
+            _ => None,
+        })
+    }
+
+    /// The port, and those that it goes down with.
+    pub fn with_ports_beneath<'a>(&'a self, port: &'a Name) -> impl Iterator<Item = &'a Name> {
+        self.carried_ports().filter(move |it| it.0 == port).map(|it| it.1).chain([port])
+    }
+}
+
+/// The switch and port at the other end of a port's link.
+pub(super) fn far_end<'a>(
+    (network, switch): (&'a Network, SwitchId),
+    port: &str,
+) -> Option<(SwitchId, &'a Name)> {
+    match network.switch(switch).ports.get(port)? {
+        Port::Link { peer, peer_port } => Some((*peer, peer_port)),
+        Port::Edge => None,
+    }
+}
+
+/// Whether the tables have a port or its link down, and an opening by hand may have brought that up.
+pub(super) fn may_be_up<'a>(
+    at @ (_, switch): (&Network, SwitchId),
+    port: &Name,
+    of: impl Fn(SwitchId) -> Ports<'a>,
+) -> bool {
+    let near = of(switch);
+    let is_down = |port| near.0.contains(port) || far_end(at, port).is_some_and(|it| of(it.0).0.contains(it.1));
+    if !is_down(port) {
+        return false;
+    }
+    let far_ends = near.1.with_ports_beneath(port).filter_map(|it| far_end(at, it));
+    let ends = far_ends.map(|(peer, port)| (of(peer), port)).chain([(near, port)]);
+    let mut is_any_opened = false;
+    for ((down, premises), port) in ends {
+        for port in premises.with_ports_beneath(port) {
+            if !down.contains(port) {
+                is_any_opened |= premises.was_dumped_down(port);
+            } else if premises.dumped_state(port) != Some(PortState::NoCarrier) {
+                return false;
+            }
+        }
+    }
+    is_any_opened
+}
+
+impl Premises {
+    /// The switch's ports that were dumped as down and still are, while the far end of their link is up,
+    /// though not by hand. That end's report may be on its way, or this one's, or a layer-2 switch lies between.
+    pub fn disputed_ports<'a>(
+        at @ (_, switch): (&Network, SwitchId),
+        of: impl Fn(SwitchId) -> Ports<'a>,
+    ) -> Vec<Name> {
+        let (down, premises) = of(switch);
+        let is_disputed = |port: &&Name| {
+            far_end(at, port).is_some_and(|(peer, far)| {
+                let (far_down, far_premises) = of(peer);
+                !far_down.contains(far) && !far_premises.was_dumped_down(far)
+            }) && premises.was_dumped_down(port)
+        };
+        down.iter().filter(is_disputed).cloned().collect()
+    }
+}
