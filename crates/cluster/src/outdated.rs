@@ -38,7 +38,7 @@ pub fn outdated(
             _ => {}
         });
     }
-    if all.values().any(|it| it.premises.is_lowered()) {
+    if all.values().any(|it| it.premises.bear_on_filters()) {
         add_filters(cut.tables(&Scope::default())?, &mut all)?;
     }
     let none = Tables::default();
@@ -74,7 +74,7 @@ fn states_of<'a>(
     (&tables.down, &tables.premises)
 }
 
-/// Only those of lowered switches, since all might not fit in memory.
+/// Only those that premises bear on, since all might not fit in memory.
 fn add_filters(
     parts: impl Iterator<Item = Result<hopcheck_model::rules::Rules, Error>>,
     all: &mut BTreeMap<SwitchId, Tables>,
@@ -82,7 +82,7 @@ fn add_filters(
     for rules in parts {
         rules?.for_each(|switch, op| {
             if let (Op::SetFilter(_), Some(tables)) = (op, all.get_mut(&switch))
-                && tables.premises.is_lowered()
+                && tables.premises.bear_on_filters()
             {
                 tables.apply(op);
             }

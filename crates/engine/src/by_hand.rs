@@ -1,12 +1,12 @@
-//! What a change by hand does on a router besides what its operations say, where no premise can show it.
+//! What a proposal may do on a router besides what its operations say, where no premise can show it.
 //!
-//! A far end that was dumped as down may only lack a carrier, and then comes up too. No table says which,
-//! so the opening has to pass either way. And Linux doesn't bring back the static routes that went with a shut.
-//! A deny above a router's own rules sees a packet before source NAT, and an `out` filter sees it after.
+//! A link's ends are reported one after the other, and those reports must have firm verdicts. So while
+//! the ends disagree no premise is broken, and a proposal has to pass whichever of them is right.
+//! And Linux doesn't bring back the static routes that went with a shut, though the tables are then as before.
 
 use hopcheck_model::{
-    Action, Change, Edit, Expect, Judgement, Kind, Match, Name, Op, Port, Prefix, Reason, Seq,
-    Stage, Step, SwitchId, UndoNote, Written,
+    Action, Change, Claim, DumpedPort, Judgement, Name, Op, Port, PortState, Prefix, Premise, Reason,
+    Routing, Seq, Step, SwitchId, TO, Written, subnets_of,
 };
 
 use crate::store::{Plane, Side};
@@ -17,56 +17,51 @@ type End = (SwitchId, Name);
 /// What to merge into a judgement, and a blind switch as from [`Engine::judge_and_meet`].
 type Further = Option<(Judgement, Option<SwitchId>)>;
 
+/// Another way that things may be, in which a proposal has to pass too.
+#[derive(Default)]
+struct Supposition {
+    before: Step,
+    /// What comes with the proposal.
+    beside: Step,
+    reasons: Vec<String>,
+}
+
 impl Engine {
     /// For a step that is proposed. Ask before applying it.
     pub fn doubt_by_hand(&mut self, step: &Step, blind: &Blind) -> Further {
-        if let Some(doubt) = step.changes.iter().find_map(|it| self.plane.doubt_deny_by_source(it))
-        {
+        let plane = &self.plane;
+        let is_a_report = !step.changes.is_empty() && step.changes.iter().all(|it| it.time_us.is_some());
+        if is_a_report || plane.outdated.has_no_premises() {
+            return None;
+        }
+        let set = Vec::from_iter(step.changes.iter().flat_map(|it| plane.ports_set_by(it)));
+        if let Some(doubt) = set.iter().find_map(|it| plane.doubt_static_routes(step, it)) {
             return Some((doubt, None));
         }
-        let opened = Vec::from_iter(step.changes.iter().flat_map(|it| self.plane.opened_by(it)));
-        if opened.is_empty() || self.gives_up(step) {
-            return None;
-        }
-        let flushed = opened.iter().find_map(|end| self.plane.doubt_flushed_routes(step, end));
-        flushed.map(|it| (it, None)).or_else(|| self.doubt_far_ends(step, &opened, blind))
+        let links = plane.disputed_links(step, &set, blind);
+        let all = [plane.suppose_carriers(&links), plane.suppose_uses(&links), plane.suppose_flushes(&set)];
+        all.into_iter().filter(|it| !it.reasons.is_empty()).find_map(|it| self.doubt_if(it, step, blind))
     }
 
-    fn doubt_far_ends(&mut self, step: &Step, opened: &[End], blind: &Blind) -> Further {
-        let (mut supposed, mut names) = (step.clone(), Vec::new());
-        for near in opened {
-            let Some(far) = self.plane.waiting_far_end(step, near) else { continue };
-            // The ends' own subnets are back only in the next dumps.
-            for subnet in [near, &far].into_iter().flat_map(|end| self.plane.subnets_of(end)) {
-                let matching = Match { dst: Some(subnet.into()), ..Match::ANY };
-                let kinds = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent, Kind::Intent];
-                supposed.expect.extend(kinds.map(|kind| Expect { kind, matching, intent: None }));
-            }
-            let (switch, port) = &far;
-            let beneath = self.plane.outdated.premises(*switch).ports_beneath(port);
-            let ops = beneath.chain([port.clone()]).map(|port| Op::SetPort { port, up: true });
-            match supposed.changes.iter_mut().find(|it| it.switch == *switch) {
-                Some(change) => change.ops.extend(ops),
-                None => supposed.changes.push(Change::new(*switch, Seq(0), ops.collect())),
-            }
-            names.push(format!("{} {port}", self.network().switch_name(*switch)));
-        }
-        if names.is_empty() {
-            return None;
-        }
-        if self.gives_up(&supposed) {
+    fn doubt_if(&mut self, supposed: Supposition, step: &Step, blind: &Blind) -> Further {
+        let mut whole = step.clone();
+        supposed.beside.ops().for_each(|(switch, op)| add(&mut whole, switch, [op.clone()]));
+        if [step, &whole, &supposed.before].into_iter().any(|it| self.gives_up(it)) {
             return Some((Decided::given_up().judgement, None));
         }
-        let undo = self.inverse(&supposed);
-        let (found, met) = self.judge_and_meet(&supposed, Depth::Verdict, blind);
+        let unsuppose = self.inverse(&supposed.before);
+        self.apply(&supposed.before);
+        let undo = self.inverse(&whole);
+        let (found, met) = self.judge_and_meet(&whole, Depth::Verdict, blind);
         self.apply(&undo);
+        self.apply(&unsuppose);
         if found.is_safe() || found.is_expected() {
             return met.map(|_| (Judgement::default(), met));
         }
         let reason = found.doubt.unwrap_or(Reason::Unmodelled);
         let detail = format!(
-            "{} may only lack a carrier and come up too, and then this doesn't pass{}",
-            names.join(", "),
+            "{}, and then this doesn't pass{}",
+            supposed.reasons.join(", "),
             found.detail.map_or(String::new(), |it| format!(": {it}"))
         );
         let unexpected = found.violations.into_iter().filter(|_| found.unexpected);
@@ -76,86 +71,138 @@ impl Engine {
 }
 
 impl Plane {
-    fn doubt_deny_by_source(&self, change: &Change) -> Option<Judgement> {
-        change.ops.iter().filter(|_| change.time_us.is_none()).find_map(|op| {
-            let Op::SetFilter(deny) = op else { return None };
-            let Match { src, sport, .. } = deny.matching;
-            (deny.stage == Stage::Out && deny.is_deny_on_top()).then_some(())?;
-            let nat = self.outdated.premises(change.switch).lowered_filters().find(|it| {
-                let Action::Rewrite(rewrite) = &it.action else { return false };
-                let tells_apart = src.is_some() && rewrite.set.src.is_some()
-                    || sport != Match::ANY.sport && rewrite.set.sport.is_some();
-                let is_mapped = rewrite.set.dst.is_some();
-                let dst = deny.matching.dst.filter(|_| !is_mapped);
-                tells_apart && it.matching.overlaps(&Match { dst, ..Match::ANY })
-            })?;
-            let detail = format!(
-                "the `out` filter {} would see the source that {} sets, and a rule above the switch's own the first; deny at `in`, or use `hopcheck agent --propose`",
-                deny.id, nat.id
-            );
-            Some(doubt(Reason::Unmodelled, detail))
+    /// Each with its new state. A report, or the difference of two dumps, says all that has happened.
+    fn ports_set_by<'a>(&'a self, change: &'a Change) -> impl Iterator<Item = (End, bool)> {
+        change.ops.iter().filter_map(move |op| {
+            let Op::SetPort { port, up } = op else { return None };
+            let is_dumped = |op: &Op| {
+                let Op::SetPremise(premise) = op else { return false };
+                matches!(&premise.claim, Claim::Dumped(it) if it.port == *port)
+            };
+            let end = (change.switch, port.clone());
+            let is_by_hand = self.dumped(&end).is_some()
+                && change.time_us.is_none()
+                && !change.ops.iter().any(is_dumped);
+            (is_by_hand && (!up || self.is_down(&end))).then_some((end, *up))
         })
     }
 
-    /// A report, or the difference of two dumps, says all that has happened.
-    fn opened_by<'a>(&'a self, change: &'a Change) -> impl Iterator<Item = End> {
-        change.ops.iter().filter_map(move |op| {
-            let Op::SetPort { port, up: true } = op else { return None };
-            let is_dumped = |op: &Op| matches!(op, Op::SetPremise(it) if it.is_of_a_flush_of(port));
-            let is_by_hand = change.time_us.is_none() && !change.ops.iter().any(is_dumped);
-            let end = (change.switch, port.clone());
-            (is_by_hand && self.is_down(&end)).then_some(end)
-        })
+    fn dumped(&self, (switch, port): &End) -> Option<&DumpedPort> {
+        self.outdated.premises(*switch).dumped(port)
     }
 
     fn is_down(&self, (switch, port): &End) -> bool {
-        switch.index() < self.network().switch_slots()
-            && self.view(Side::After).is_down(*switch, port)
+        self.view(Side::After).is_down(*switch, port)
     }
 
-    /// The far end, if its switch has said that it is down, and the step leaves it so.
-    fn waiting_far_end(&self, step: &Step, (switch, port): &End) -> Option<End> {
-        let Port::Link { peer, peer_port } = self.network().switch(*switch).ports.get(port)? else {
-            return None;
-        };
-        let far = (*peer, peer_port.clone());
-        let is_waiting = self.is_down(&far)
-            && self.outdated.premises(*peer).was_dumped_up(peer_port) == Some(false)
-            && !step.edits.contains(&Edit::RemoveSwitch(*peer))
-            && !writes(step, *peer, Written::Port(peer_port));
-        is_waiting.then_some(far)
-    }
-
-    fn subnets_of(&self, (switch, port): &End) -> Vec<Prefix> {
-        let all = self.outdated.interfaces(*switch);
-        let own = all.iter().filter(|it| it.name == *port);
-        own.flat_map(|it| &it.addresses).map(|it| it.subnet()).collect()
-    }
-
-    /// An undo is for a shut that wasn't installed.
-    fn doubt_flushed_routes(&self, step: &Step, end @ (switch, port): &End) -> Option<Judgement> {
-        let premises = self.outdated.premises(*switch);
-        let is_an_undo = |it: &Change| it.meta.as_ref().and_then(UndoNote::of).is_some();
-        if premises.was_dumped_up(port) != Some(true)
-            || !premises.is_of_static_routes((self.network(), *switch))
-            || step.changes.iter().any(is_an_undo)
-        {
-            return None;
+    fn far_end(&self, (switch, port): &End) -> Option<End> {
+        match self.network().switch(*switch).ports.get(port)? {
+            Port::Link { peer, peer_port } => Some((*peer, peer_port.clone())),
+            Port::Edge => None,
         }
-        let (own, subnets) = (self.tables.switch(*switch), self.subnets_of(end));
-        let by_port = Action::Ports([port].into_iter().collect());
-        let routes = self.tables.routes_of(*switch).into_iter();
-        let flushed = routes.filter(|it| *own.action(it.1).forwarding() == by_port);
-        let gone = flushed.map(|it| self.dest_of(it.0)).filter(|dest| {
-            !subnets.iter().any(|it| it.covers(dest.prefix))
-                && !writes(step, *switch, Written::Route(dest.vrf, dest.prefix))
+    }
+
+    fn name_of(&self, (switch, port): &End) -> String {
+        format!("{} {port}", self.network().switch_name(*switch))
+    }
+
+    /// The links that the step leaves with one end reported as down and the other as up, in that order.
+    fn disputed_links(&self, step: &Step, set: &[(End, bool)], blind: &Blind) -> Vec<[End; 2]> {
+        let is_left = |(switch, port): &End| !blind.has(*switch) && !writes(step, *switch, Written::Port(port));
+        let standing = self.outdated.disputed_ports().filter_map(|down| {
+            let up = self.far_end(&down).filter(is_left)?;
+            Some([down, up])
         });
+        let was_up = |end| self.dumped(end).is_some_and(|it| it.state == PortState::Up);
+        let reopened = set.iter().filter(|(end, up)| *up && was_up(end)).filter_map(|(up, _)| {
+            let down = self.far_end(up).filter(|it| self.is_down(it))?;
+            self.outdated.premises(down.0).was_dumped_down(&down.1).then(|| [down, up.clone()])
+        });
+        standing.chain(reopened).filter(|[down, _]| is_left(down)).collect()
+    }
+
+    /// The ends that are up are right. On a LAN, one's carrier says nothing of another's.
+    fn suppose_carriers(&self, links: &[[End; 2]]) -> Supposition {
+        let mut supposed = Supposition::default();
+        for [down @ (switch, port), _] in links {
+            let premises = self.outdated.premises(*switch);
+            if premises.dumped_state(port) == Some(PortState::NoCarrier) && !port.contains(TO) {
+                let ports = premises.with_ports_beneath(port).cloned();
+                add(&mut supposed.before, *switch, ports.map(|port| Op::SetPort { port, up: true }));
+                supposed.reasons.push(format!("{} may only lack a carrier and be up too", self.name_of(down)));
+            }
+        }
+        supposed
+    }
+
+    /// Both are right, so a choice of ports goes on using the one that has a carrier.
+    fn suppose_uses(&self, links: &[[End; 2]]) -> Supposition {
+        let mut supposed = Supposition::default();
+        for [down, up] in links {
+            let why = format!(
+                "{} may still take its share of multipath routes though {} is down (if not, set both down)",
+                self.name_of(up),
+                self.name_of(down)
+            );
+            let claim = Claim::Multipath { port: up.1.clone(), up: true, within: None };
+            let id = format!("disputed {}", up.1).into();
+            let premise = Premise { id, claim, why: "its far end is down".into() };
+            add(&mut supposed.before, up.0, [Op::SetPremise(premise.into())]);
+            // With such a claim, the link would count as one whose ends have both been dumped.
+            let followed = Claim::Port { port: down.1.clone(), up: false };
+            let all = self.outdated.premises(down.0).by_id().values();
+            let ends = all.filter(|it| it.claim == followed).map(|it| Op::DeletePremise { id: it.id.clone() });
+            add(&mut supposed.before, down.0, ends);
+            supposed.reasons.push(why);
+        }
+        supposed
+    }
+
+    /// A port that was dumped as down may have routes too, which its shut takes away.
+    fn suppose_flushes(&self, set: &[(End, bool)]) -> Supposition {
+        let mut supposed = Supposition::default();
+        for (end, _) in set.iter().filter(|it| !it.1) {
+            let is_unclaimed = |it: &&DumpedPort| it.state != PortState::Up && it.routing != Routing::Flows;
+            if let Some(dumped) = self.dumped(end).filter(is_unclaimed) {
+                let premise = Premise::of_dumped(DumpedPort { state: PortState::Up, ..dumped.clone() });
+                add(&mut supposed.beside, end.0, [Op::SetPremise(premise.into())]);
+                supposed.reasons.push(format!("{} may have routes to lose", self.name_of(end)));
+            }
+        }
+        supposed
+    }
+
+    /// A port that was dumped as up shows by its state that it has lost its static routes, until it is
+    /// opened. Any other can't show that once it is shut.
+    fn doubt_static_routes(&self, step: &Step, (end @ (switch, port), up): &(End, bool)) -> Option<Judgement> {
+        let premises = self.outdated.premises(*switch);
+        let is_static = premises.static_routes(port).filter(|_| *up != premises.was_dumped_down(port))?;
+        let (own, interfaces) = (self.tables.switch(*switch), self.outdated.interfaces(*switch));
+        let subnets = Vec::<Prefix>::from_iter(subnets_of(&interfaces, port));
+        let gone = self.tables.routes_of(*switch).into_iter().filter_map(|(layer, action)| {
+            let (dest, action) = (self.dest_of(layer), own.action(action));
+            let Action::Ports(ports) = action.forwarding() else { return None };
+            let is_gone = ports.contains(port)
+                && ports.iter().all(|it| it == port || self.is_down(&(*switch, it.into())))
+                && !subnets.iter().any(|it| it.covers(dest.prefix))
+                && is_static((dest.vrf, dest.prefix), ports)
+                && !writes(step, *switch, Written::Route(dest.vrf, dest.prefix));
+            is_gone.then_some(dest)
+        });
+        let (takes, write) = if *up { ("took", "set or delete") } else { ("takes", "delete") };
         let detail = format!(
-            "the shut of {} {port} took its route for {} away for good; set or delete each of the port's routes in the same change",
-            self.network().switch_name(*switch),
+            "the shut of {} {takes} its route for {} away for good; {write} each of the port's routes in the same change",
+            self.name_of(end),
             gone.min()?.prefix
         );
         Some(doubt(Reason::Unmodelled, detail))
+    }
+}
+
+fn add(step: &mut Step, switch: SwitchId, ops: impl IntoIterator<Item = Op>) {
+    match step.changes.iter_mut().rfind(|it| it.switch == switch) {
+        Some(change) => change.ops.extend(ops),
+        None => step.changes.push(Change::new(switch, Seq(0), ops.into_iter().collect())),
     }
 }
 

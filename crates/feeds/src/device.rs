@@ -60,6 +60,8 @@ pub struct Device {
     pub(crate) is_linux: bool,
     /// A routing daemon or a next-hop object keeps some of those right when a link fails.
     pub(crate) has_mended_routes: bool,
+    /// The prefixes that have a route which neither keeps.
+    pub(crate) static_prefixes: BTreeSet<Prefix>,
     /// For each port with an IPv4 gateway, how many such next hops a routing daemon has there. With any, it talks to that.
     pub(crate) daemon_hops: BTreeMap<Name, usize>,
     pub neighbours: Vec<Neighbour>,
@@ -84,6 +86,8 @@ pub struct Device {
 pub struct Interface {
     pub kind: InterfaceKind,
     pub is_down: bool,
+    /// It is known to be down by its own configuration, and not just for want of a carrier.
+    pub is_shut: bool,
     /// `None` is the default VRF.
     pub vrf: Option<Name>,
     /// For a subinterface, the interface that carries it.
@@ -513,13 +517,15 @@ impl Device {
     }
 
     /// `target` is asked for each address that is up, with its interface and the table of its route.
+    /// Linux keeps the IPv4 addresses of an interface that is down.
     pub fn route_own_addresses(
         &mut self,
         mut target: impl FnMut(&Name, &RoutingTable, &Address) -> Option<RouteTarget>,
     ) {
-        for (name, interface) in self.interfaces.iter().filter(|(_, it)| !it.is_down) {
+        for (name, interface) in &self.interfaces {
             let vrf = interface.vrf.clone().filter(|it| *it != DEFAULT_VRF);
-            for address in &interface.addresses {
+            let is_up = |it: &&Address| !interface.is_down || self.is_linux && it.ip.is_ipv4();
+            for address in interface.addresses.iter().filter(is_up) {
                 let (table, dst) =
                     (vrf.clone().map_or(LOCAL_TABLE, RoutingTable::Vrf), host(address.ip));
                 let Some(target) = target(name, &table, address) else { continue };

@@ -280,6 +280,10 @@ fn lower(
         let (has_rules, mut absent) = (device.has_rules(&lowered.tables), absent[&switch].clone());
         absent.follow(device, network);
         absent.close((network, switch), &mut lowered.tables);
+        if device.is_linux && device.has_mended_routes {
+            let is_the_daemons = |dst| !device.static_prefixes.contains(&dst);
+            lowered.tables.claim_daemon_routes(is_the_daemons, |it| network.vrf_name(it).clone());
+        }
         if has_rules {
             claim_filters(&mut lowered.tables);
         }

@@ -25,7 +25,8 @@ pub(crate) fn vrfs_of(op: &Op) -> impl Iterator<Item = VrfId> {
     };
     let rewrite = op.rewrite().into_iter();
     let led_to = rewrite.flat_map(|it| it.encap.iter().map(|outer| outer.vrf).chain(it.set.vrf));
-    own.into_iter().chain(led_to)
+    let doubted = if let Op::SetPremise(it) = op { it.claim.others() } else { None };
+    own.into_iter().chain(led_to).chain(doubted.map(|it| it.0))
 }
 
 fn removed(what: &str, name: Option<&Name>) -> String {

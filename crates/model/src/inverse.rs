@@ -28,6 +28,8 @@ pub struct Inverse {
     seq: Seq,
     /// An operation on each of those keys.
     keys: Vec<Op>,
+    /// The static routes by the ports that it shuts. Linux flushes those, so its inverse sets them again.
+    flushed: Vec<Op>,
     /// The first change that counts, and those keys' values before it.
     first: Seq,
     start: Box<Tables>,
@@ -56,21 +58,28 @@ impl Inverse {
             false => change.ops.to_vec(),
         };
         let (switch, seq, (start, changes)) = (change.switch, change.seq, Default::default());
-        let mut inverse = Self { switch, seq, keys, first: seq, start, changes, is_whole: false };
+        let shut = change.ops.iter().filter_map(|op| match op {
+            Op::SetPort { port, up: false } if !before.down.contains(port) => Some(port),
+            _ => None,
+        });
+        let mut written = HashSet::<_>::from_iter(keys.iter().filter_map(Op::route));
+        let by_shut = shut.flat_map(|port| before.static_routes_by(port));
+        let flushed = by_shut.filter(|op| op.route().is_some_and(|it| written.insert(it))).collect();
+        let mut inverse = Self { switch, seq, keys, flushed, first: seq, start, changes, is_whole: false };
         inverse.start_at(seq, before);
         inverse
     }
 
     /// Has the changes from `first` on count. `before` are the tables just before that one.
     pub fn start_at(&mut self, first: Seq, before: &Tables) {
-        let keys = HashSet::<_>::from_iter(self.keys.iter().map(Op::written));
+        let keys = HashSet::<_>::from_iter(self.keys.iter().chain(&self.flushed).map(Op::written));
         *self.start = before.to_ops().iter().filter(|op| keys.contains(&op.written())).collect();
         self.first = first;
     }
 
     /// Takes every change from the first that counts, in any order. It passes over other switches'.
     pub fn noter(&mut self) -> impl FnMut(&Change) {
-        let keys = HashSet::<_>::from_iter(self.keys.iter().map(Op::written).chain([None]));
+        let keys = HashSet::<_>::from_iter(self.keys.iter().chain(&self.flushed).map(Op::written).chain([None]));
         let (switch, changes) = (self.switch, &mut self.changes);
         move |change| {
             if change.switch != switch {
@@ -131,6 +140,18 @@ impl Inverse {
         let count = ops.len();
         ops.retain(|op| !later.contains(&op.written()) && is_kept(op));
         let note = UndoNote { undoes: self.seq, overtaken: (count - ops.len()) as u64 };
+        let opened = ops.iter().filter_map(|op| match op {
+            Op::SetPort { port, up: true } => Some(port.clone()),
+            _ => None,
+        });
+        let opened = Vec::from_iter(opened);
+        let is_due = |op: &&Op| {
+            let exits = crate::typos::exits(op);
+            exits.is_some_and(|exits| opened.iter().any(|it| exits.contains(it)))
+                && !later.contains(&op.written())
+                && is_kept(op)
+        };
+        ops.extend(self.flushed.iter().filter(is_due).cloned());
         let meta = serde_json::value::to_raw_value(&note).expect("a note is plain data");
         let change = Change { meta: Some(Meta::new(&meta)), ..Change::new(self.switch, seq, ops) };
         (change, note.overtaken)

@@ -82,7 +82,8 @@ impl Tables {
 /// The local prefixes of all switches.
 ///
 /// On a switch that declares its interfaces, a subnet is a link's only while a linked port has it.
-/// Otherwise it counts as one that isn't announced, whose loss is a fault.
+/// On any other, it is so only while a link leads to another switch that declares it, or if there is
+/// no such switch, anywhere. Otherwise it counts as one that isn't announced, whose loss is a fault.
 ///
 /// If a link joins two VRFs, its far end delivers the subnet for both. So it shares the near end's declaration.
 #[derive(Clone, Debug, Default)]
@@ -91,6 +92,8 @@ pub struct LocalPrefixes {
     interfaces: BTreeMap<SwitchId, Arc<[Interface]>>,
     /// As they were declared.
     by_id: BTreeMap<(SwitchId, Name), Arc<Local>>,
+    /// Those that were declared as links' subnets.
+    of_links: BTreeMap<(VrfId, Prefix), BTreeSet<(SwitchId, Name)>>,
     /// As they count. Those of a removed switch don't.
     by_prefix: BTreeMap<(VrfId, Prefix), Vec<Declaration>>,
 }
@@ -106,8 +109,8 @@ impl LocalPrefixes {
     /// Passes over operations on anything but these and interfaces.
     pub fn apply(&mut self, switch: SwitchId, op: &Op) {
         match op {
-            Op::SetLocal(new) => self.insert(switch, new.clone()),
-            Op::DeleteLocal { id } => self.remove(switch, id),
+            Op::SetLocal(new) => self.declare(switch, &new.id, Some(new)),
+            Op::DeleteLocal { id } => self.declare(switch, id, None),
             Op::SetInterfaces(all) => {
                 let old = self.interfaces.insert(switch, all.clone()).unwrap_or_default();
                 self.review(switch);
@@ -120,18 +123,58 @@ impl LocalPrefixes {
     pub fn edit(&mut self, edit: &Edit) {
         let relinked = match edit {
             Edit::AddLink(ends) | Edit::RemoveLink(ends) => ends.iter().map(|it| it.0).collect(),
-            Edit::RemoveSwitch(id) => {
-                let peers = self.network.switch(*id).ports.values().filter_map(|it| match it {
-                    Port::Link { peer, .. } => Some(*peer),
-                    Port::Edge => None,
-                });
-                peers.chain([*id]).collect()
-            }
+            Edit::RemoveSwitch(id) => self.peers(*id).chain([*id]).collect(),
             Edit::AddSwitch { id, .. } => [*id].into(),
             _ => BTreeSet::new(),
         };
         Arc::make_mut(&mut self.network).apply(edit).expect("a step's edits have been checked");
         relinked.into_iter().for_each(|it| self.review(it));
+    }
+
+    fn peers(&self, switch: SwitchId) -> impl Iterator<Item = SwitchId> {
+        let own = self.network.has_switch(switch).then(|| &self.network.switch(switch).ports);
+        own.into_iter().flat_map(|it| it.values()).filter_map(|it| match it {
+            Port::Link { peer, .. } => Some(*peer),
+            Port::Edge => None,
+        })
+    }
+
+    /// Sets or deletes one, and counts anew those that it may vouch for.
+    fn declare(&mut self, switch: SwitchId, id: &Name, new: Option<&Arc<Local>>) {
+        let key_of = |local: &Arc<Local>| local.is_link.then_some((local.vrf, local.dst));
+        let own = (switch, id.clone());
+        let keys = [self.by_id.get(&own), new].map(|it| it.and_then(key_of));
+        if let Some(old) = keys[0] {
+            self.of_links.entry(old).or_default().remove(&own);
+            if self.of_links[&old].is_empty() {
+                self.of_links.remove(&old);
+            }
+        }
+        if let Some(new) = keys[1] {
+            self.of_links.entry(new).or_default().insert(own);
+        }
+        match new {
+            Some(new) => self.insert(switch, new.clone()),
+            None => self.remove(switch, id),
+        }
+        for key in keys.into_iter().flatten() {
+            // Only a lone declarer depends on any but its peers.
+            let all = self.of_links.get(&key).into_iter().flatten();
+            let lone = all.map(|it| it.0).find(|&it| it != switch);
+            let others = BTreeSet::from_iter(self.peers(switch).chain(lone));
+            let due = others.into_iter().flat_map(|it| self.link_declarations(it, key));
+            let due = Vec::from_iter(due.map(|it| (it.0, self.by_id[it].clone())));
+            due.into_iter().for_each(|(other, local)| self.insert(other, local));
+        }
+    }
+
+    fn link_declarations(
+        &self,
+        switch: SwitchId,
+        key: (VrfId, Prefix),
+    ) -> impl Iterator<Item = &(SwitchId, Name)> {
+        let all = self.of_links.get(&key).into_iter();
+        all.flat_map(move |it| it.range((switch, Name::default())..)).take_while(move |it| it.0 == switch)
     }
 
     fn review(&mut self, switch: SwitchId) {
@@ -203,9 +246,14 @@ impl LocalPrefixes {
                 && matches!(network.switch(switch).ports.get(&port.name), Some(Port::Link { .. }))
                 && *network.vrf_name(local.vrf) == port.vrf
         };
-        let declared = self.interfaces.get(&switch).filter(|it| !it.is_empty());
+        let key = (local.vrf, local.dst);
+        let is_shared = || self.of_links.get(&key).into_iter().flatten().any(|it| it.0 != switch);
+        let vouches = |peer| !is_shared() || self.link_declarations(peer, key).next().is_some();
         !local.id.starts_with(CONTAINER_ID_BEGINS)
-            && declared.is_some_and(|it| !it.iter().any(has_it))
+            && match self.interfaces.get(&switch).filter(|it| !it.is_empty()) {
+                Some(all) => !all.iter().any(has_it),
+                None => !self.peers(switch).any(vouches),
+            }
     }
 
     /// The operation that leaves an id as it is now.

@@ -152,6 +152,12 @@ fn group_of(op: &Op) -> Option<&Name> {
     if let Action::Group(id) = action.forwarding() { Some(id) } else { None }
 }
 
+/// Those of a port's interface.
+pub fn subnets_of<'a>(all: &'a [Interface], port: &'a str) -> impl Iterator<Item = Prefix> {
+    let name = port.split_once(TO).map_or(port, |it| it.0);
+    all.iter().filter(move |it| it.name == name).flat_map(|it| &it.addresses).map(|it| it.subnet())
+}
+
 /// Whether a route with no gateway is for a management port's own subnet. One with no known
 /// address may be on any.
 pub fn management_reaches(subnets: impl Iterator<Item = Prefix>, dst: Prefix) -> bool {

@@ -47,6 +47,8 @@ pub(crate) struct Outdated {
     redeclared: Vec<SwitchId>,
     /// Only for the switches that have any.
     exits: OrdMap<SwitchId, DoubtedExits>,
+    /// As from [`Premises::disputed_ports`], for the switches that have any.
+    disputed: OrdMap<SwitchId, Vec<Name>>,
     /// Steps that are taken back lack their operations for other addresses, so only these are kept up.
     pub rewound: Option<Scope>,
     pub followed: Followed,
@@ -61,6 +63,14 @@ pub(crate) struct Outdated {
 impl Outdated {
     pub fn premises(&self, switch: SwitchId) -> &Premises {
         self.premises.get(&switch).map_or(&self.no_premises, |it| it)
+    }
+
+    pub fn has_no_premises(&self) -> bool {
+        self.premises.is_empty()
+    }
+
+    pub fn disputed_ports(&self) -> impl Iterator<Item = (SwitchId, Name)> {
+        self.disputed.iter().flat_map(|(&switch, own)| own.iter().map(move |it| (switch, it.clone())))
     }
 
     pub fn interfaces(&self, switch: SwitchId) -> Arc<[Interface]> {
@@ -140,7 +150,8 @@ impl Outdated {
     fn write_premise(&mut self, switch: SwitchId, id: &Name, new: Option<&Arc<Premise>>) {
         let premises = self.premises.entry(switch).or_default();
         let mut both = premises.by_id().get(id).into_iter().chain(new);
-        let is_of_a_filter = both.all(|it| it.claim.filter().is_some());
+        // Source NAT bears on the denies by hand too.
+        let is_of_a_filter = both.all(|it| it.claim.filter().is_some_and(|it| !it.translates_sources()));
         match premises.put(id, new) {
             true if is_of_a_filter => self.refiltered.push((switch, Part::Filter(id.clone()))),
             true => _ = self.renewed.insert(switch),
@@ -209,6 +220,9 @@ impl Plane {
     /// Returns the switches whose doubted exits the open step has changed.
     fn review_exits(&mut self, renewed: &BTreeSet<SwitchId>) -> Vec<SwitchId> {
         let mut due = std::mem::take(&mut self.outdated.redeclared);
+        // A port's state also bears on the links of the ports that it carries.
+        let carrying = self.tables.delta.rewired.iter().filter(|&&it| self.outdated.premises(it).has_carried_ports());
+        due.extend(carrying.flat_map(|&it| self.view(Side::After).far_ends(it)));
         due.extend(&self.tables.delta.rewired);
         due.extend(renewed.iter().flat_map(|&it| self.view(Side::After).far_ends(it).chain([it])));
         due.extend(self.tables.switch_ids().take_while(|_| self.is_edited()));
@@ -218,6 +232,10 @@ impl Plane {
             let (down, interfaces) = (self.down_around(switch), self.outdated.interfaces(switch));
             let of = |at| (&down[&at], self.outdated.premises(at));
             let new = DoubtedExits::of((self.network(), switch), &interfaces, of);
+            match Premises::disputed_ports((self.network(), switch), of) {
+                ports if ports.is_empty() => self.outdated.disputed.remove(&switch),
+                ports => self.outdated.disputed.insert(switch, ports),
+            };
             match new.is_empty() {
                 true => self.outdated.exits.remove(&switch).is_some(),
                 false => self.outdated.exits.insert(switch, new.clone()) != Some(new),
@@ -257,7 +275,7 @@ impl Plane {
             {
                 places.push((edit.switch, Part::Ports));
             }
-            if premises(edit.switch).is_lowered() {
+            if premises(edit.switch).bear_on_filters() {
                 places.push((edit.switch, Part::Filter(entry.id.clone())));
             }
         }
@@ -274,7 +292,7 @@ impl Plane {
         for &switch in &whole {
             let own = premises(switch).keys().map(dest).chain([Part::Ports]);
             places.extend(own.map(|it| (switch, it)));
-            if premises(switch).is_lowered() {
+            if premises(switch).bear_on_filters() {
                 let present = tables.switch(switch).filters.iter(Side::After).map(|it| &it.1.id);
                 let ids = present.chain(premises(switch).lowered_filters().map(|it| &it.id));
                 places.extend(ids.map(|id| (switch, Part::Filter(id.clone()))));

@@ -132,6 +132,7 @@ impl IpLinks {
                 _ => (has("LOWER_UP") || has("RUNNING")) && !has("NO-CARRIER"),
             };
             interface.is_down = link.flags.is_some() && !(has("UP") && has_carrier);
+            interface.is_shut = link.flags.is_some() && !has("UP");
             interface.asks_nobody = has("NOARP");
             interface.vrf = match link.is_vrf() {
                 true => Some(link.ifname.clone()),

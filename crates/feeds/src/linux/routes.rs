@@ -93,6 +93,7 @@ impl IpRoute {
 pub fn add_route(device: &mut Device, links: &IpLinks, route: &IpRoute) {
     device.static_choices.extend(route.static_choice());
     device.has_mended_routes |= route.is_mended();
+    device.static_prefixes.extend((!route.is_mended()).then_some(route.dst));
     let in_reserve = route.ports_in_reserve().filter(|it| !device.is_up(it));
     device.watched_ports.extend(Vec::from_iter(in_reserve.cloned()));
     let asked = route.hops.iter().filter(|it| it.gateway.is_some() && needs_arp(it.gateway));
@@ -140,8 +141,13 @@ pub(super) fn add_own_addresses(device: &mut Device, links: &IpLinks) {
     });
     let (mut mute, mut unanswered, mut answered) =
         <(BTreeSet<_>, BTreeSet<_>, BTreeSet<_>)>::default();
+    let down = device.interfaces.iter().filter(|it| it.1.is_down);
+    let down = BTreeSet::from_iter(down.map(|it| it.0.clone()));
     device.route_own_addresses(|interface, table, address| {
         let dst = host(address.ip);
+        if down.contains(interface) {
+            return (!is_listed.contains(&Some(dst.family()))).then_some(RouteTarget::Deliver);
+        }
         let is_deleted = is_listed.contains(&Some(dst.family()))
             && !local.contains(&(table.clone(), dst))
             && !links.is_tentative(interface, address.ip);

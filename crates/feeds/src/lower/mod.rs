@@ -83,7 +83,7 @@ impl Device {
         premises::of_recursive_routes(self, around, &fibs, &mut tables);
         premises::of_ports(self, around, &mut tables);
         premises::of_multipath(self, around, &mut tables);
-        premises::of_flushes(self, around, &mut tables);
+        premises::of_dumped_ports(self, around, &mut tables);
         premises::of_carried_ports(self, around, &mut tables);
         let is_interdependent = filters_follow_routes
             || checks_exits

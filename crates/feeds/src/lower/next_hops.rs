@@ -167,7 +167,11 @@ impl<'a> NextHops<'a> {
             let entry = FibEntry { effect, exits: Exits::By([interface.clone()].into()) };
             let covered =
                 peer.addresses.iter().map(|&it| host(it)).filter(|&it| route.dst.covers(it));
-            all.extend(covered.map(|dst| (dst, entry.clone())));
+            // Only Linux takes the addresses of a port that is down for its own, and only IPv4's.
+            let is_taken = |dst: &Prefix| {
+                self.device.is_up(interface) || self.device.is_linux && dst.family() == Family::V4
+            };
+            all.extend(covered.filter(is_taken).map(|dst| (dst, entry.clone())));
         }
         all
     }
@@ -243,11 +247,12 @@ impl<'a> NextHops<'a> {
         let subnets = own.map_or(&[][..], |it| &it.addresses);
         let is_its_subnet = subnets.iter().any(|it| it.subnet.covers(dst))
             || self.device.addresses().next().is_none();
+        let is_down = own.is_some_and(|it| it.is_down);
         match is_its_subnet {
             // Sent over a link, a subnet's unused addresses would bounce between its two ends.
-            true if has_spare_addresses(dst) && !own.is_some_and(|it| it.is_down) => {
-                Ok(Action::Deliver)
-            }
+            true if has_spare_addresses(dst) && !is_down => Ok(Action::Deliver),
+            // Nor may they cross it once it is opened by hand, since the far end then lacks the subnet.
+            true if is_down && !self.device.is_openflow => Ok(Action::Ports(PortSet::default())),
             false if !peer.may_be(dst) => Err(lacks_gateway(port)),
             _ => self.forward([port.clone()]),
         }

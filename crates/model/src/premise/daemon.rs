@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::flush::subnets_of;
 use super::{Claim, Premise, Premises, Routing, ports_of};
-use crate::{Name, Op, PortSet, Prefix, Tables, VrfId, limits};
+use crate::{Name, Op, PortSet, Prefix, Tables, VrfId, limits, subnets_of};
 
 /// Those of one VRF that leave by the same ports.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,6 +39,7 @@ impl Premises {
     pub fn static_routes(&self, port: &str) -> Option<impl Fn((VrfId, Prefix), &PortSet) -> bool> {
         let is_linux = match self.dumped(port)?.routing {
             Routing::Kernel => true,
+            Routing::Flows => false,
             Routing::Daemon => !self.of_daemon.is_empty(),
             // Earlier releases didn't say, and made such a claim only for Linux with static routes.
             Routing::Configured => {
@@ -59,14 +59,18 @@ impl Tables {
     ) {
         let mut all = BTreeMap::<_, BTreeMap<u8, Vec<Prefix>>>::new();
         for (&(vrf, dst), action) in self.routes.iter().filter(|it| is_the_daemons(it.0.1)) {
-            let ports = ports_of(action, &self.groups).cloned().unwrap_or_default();
+            let Some(ports) = ports_of(action, &self.groups).cloned() else { continue };
             aggregate(all.entry((vrf, ports)).or_default().entry(dst.length()).or_default(), dst);
+        }
+        if all.is_empty() {
+            all.insert((VrfId(0), PortSet::default()), BTreeMap::new());
         }
         for ((vrf, ports), by_length) in all {
             let each = by_length.iter().flat_map(|(&length, own)| own.iter().map(move |&it| (it, length)));
             let mut prefixes = Vec::from_iter(each);
             prefixes.sort_unstable();
-            for (part, number) in prefixes.chunks(limits::ENTRIES).zip(1..) {
+            let none = prefixes.is_empty().then_some(&[][..]);
+            for (part, number) in prefixes.chunks(limits::ENTRIES).chain(none).zip(1..) {
                 let id = format!("daemon's routes in {} by {:016x} ({number})", vrf_name(vrf), digest(&ports));
                 let routes = DaemonRoutes { vrf, ports: ports.clone(), prefixes: part.into() };
                 let why = "its other routes are static".into();

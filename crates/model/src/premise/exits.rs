@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::flush::{Flushed, subnets_of};
-use super::{Claim, DaemonRoutes, Groups, PortState, Ports, Premise, Routing, Subject};
+use super::flush::Flushed;
+use super::{Claim, DaemonRoutes, DumpedPort, Groups, PortState, Ports, Premise, Routing, Subject};
 use super::{far_end, is_cut, may_be_up, ports_of};
 use crate::{Action, Filter, Hook, Interface, Match, Name, Network, Port, PortSet, Prefix, Role};
-use crate::{Family, SwitchId, Target, Unmodelled, VrfId, management_reaches};
+use crate::{Family, SwitchId, Target, Unmodelled, VrfId, management_reaches, subnets_of};
 
 const MAY_BE_UP: &str = "it may be up, since a port that it waited for has been opened; \
     set all those ports up in one step, at both ends of a link";
@@ -73,7 +73,7 @@ impl DoubtedExits {
         };
         let carrierless = Vec::from_iter(premises.of_ports.values().filter(lacks_carrier).cloned());
         let mut exits = Self { carrierless, flushed: Flushed::of(at, interfaces, &of), ..Self::default() };
-        for own @ super::DumpedPort { port, state, .. } in premises.dumped_ports() {
+        for own @ DumpedPort { port, state, .. } in premises.dumped_ports() {
             let is_linked = far_end(at, port).is_some();
             if may_be_up(at, port, &of) {
                 let subnets = subnets_of(interfaces, port).filter(|_| is_linked);

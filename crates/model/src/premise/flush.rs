@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Claim, Groups, Leads, PortState, Ports, Routing, Subject, far_end, ports_of};
-use crate::{Action, Family, Interface, Name, Network, PortSet, Prefix, SwitchId, VrfId};
+use crate::{Action, Family, Interface, Name, Network, PortSet, Prefix, SwitchId, VrfId, subnets_of};
 
 const WHY: &str = "a shut port's routes go with it, and others take their packets; \
     delete those routes in the same change";
@@ -14,7 +14,7 @@ const WHY: &str = "a shut port's routes go with it, and others take their packet
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Flushed {
     ports: BTreeMap<Name, Lost>,
-    /// A link's subnet is delivered with no port, and goes with this one.
+    /// A link's subnet has a route with no port, which goes with this one.
     subnets: BTreeMap<(VrfId, Prefix), Name>,
     /// The routes that hide another, if there is such a port.
     primaries: BTreeSet<(VrfId, Prefix)>,
@@ -35,7 +35,7 @@ impl Flushed {
         of: impl Fn(SwitchId) -> Ports<'a>,
     ) -> Self {
         let ((down, premises), mut all) = (of(switch), Self::default());
-        for own in premises.dumped_ports() {
+        for own in premises.dumped_ports().filter(|it| it.routing != Routing::Flows) {
             let was_up = own.state == PortState::Up;
             // A far end that was dumped as down is followed by this switch's own dump.
             let is_cut_by_hand = |(peer, far): (_, &Name)| {
@@ -85,9 +85,10 @@ impl Flushed {
     }
 
     pub fn has_route(&self, key: (VrfId, Prefix), action: &Action, groups: &Groups) -> bool {
-        match action {
-            Action::Deliver => self.subnets.get(&key).is_some_and(|it| self.has_lost(it, key.1)),
-            _ => ports_of(action, groups).is_some_and(|it| self.has_all(it, key.1)),
+        match ports_of(action, groups) {
+            Some(ports) if !ports.is_empty() => self.has_all(ports, key.1),
+            None if *action != Action::Deliver => false,
+            _ => self.subnets.get(&key).is_some_and(|it| self.has_lost(it, key.1)),
         }
     }
 
@@ -115,11 +116,6 @@ impl Flushed {
     pub fn doubt(dst: Prefix) -> (Name, String) {
         (format!("flushed route {dst}").into(), WHY.into())
     }
-}
-
-pub(super) fn subnets_of<'a>(all: &'a [Interface], port: &'a str) -> impl Iterator<Item = Prefix> {
-    let name = port.split_once(crate::TO).map_or(port, |it| it.0);
-    all.iter().filter(move |it| it.name == name).flat_map(|it| &it.addresses).map(|it| it.subnet())
 }
 
 impl Claim {

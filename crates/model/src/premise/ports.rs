@@ -39,6 +39,8 @@ pub enum Routing {
     Kernel,
     /// Linux, with some routes that a daemon or a next-hop object withdraws once there is no carrier.
     Daemon,
+    /// OpenFlow's stay, whatever the ports do.
+    Flows,
 }
 
 /// A switch's ports that are down, and its premises.
@@ -95,6 +97,10 @@ impl Premises {
         })
     }
 
+    pub fn has_carried_ports(&self) -> bool {
+        self.carried_ports().next().is_some()
+    }
+
     /// The port, and those that it goes down with.
     pub fn with_ports_beneath<'a>(&'a self, port: &'a Name) -> impl Iterator<Item = &'a Name> {
         self.carried_ports().filter(move |it| it.0 == port).map(|it| it.1).chain([port])
@@ -139,8 +145,8 @@ pub(super) fn may_be_up<'a>(
 }
 
 impl Premises {
-    /// The switch's ports that were dumped as down and still are, while the far end of their link is up,
-    /// though not by hand. That end's report may be on its way, or this one's, or a layer-2 switch lies between.
+    /// The switch's ports that were dumped as down and still are, while the far end of their link was
+    /// dumped as up and still is. That end's report may be on its way, or this one's, or a layer-2 switch lies between.
     pub fn disputed_ports<'a>(
         at @ (_, switch): (&Network, SwitchId),
         of: impl Fn(SwitchId) -> Ports<'a>,
@@ -149,7 +155,7 @@ impl Premises {
         let is_disputed = |port: &&Name| {
             far_end(at, port).is_some_and(|(peer, far)| {
                 let (far_down, far_premises) = of(peer);
-                !far_down.contains(far) && !far_premises.was_dumped_down(far)
+                !far_down.contains(far) && far_premises.dumped_state(far) == Some(PortState::Up)
             }) && premises.was_dumped_down(port)
         };
         down.iter().filter(is_disputed).cloned().collect()

@@ -11,7 +11,7 @@ mod routes;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Claim, Family, Leads, Name, Op, PortSet, Prefix, Premise};
-use hopcheck_model::{Subject, Tables};
+use hopcheck_model::{DumpedPort, PortState, Routing, Subject, Tables};
 
 pub use self::exits::is_of_a_backup;
 pub(super) use self::exits::of_exits;
@@ -184,12 +184,25 @@ pub(super) fn of_ports(device: &Device, around: &Surroundings, tables: &mut Tabl
 }
 
 /// A router drops the routes of a port that is shut. Only Linux may keep those of one with no carrier.
-pub(super) fn of_flushes(device: &Device, around: &Surroundings, tables: &mut Tables) {
-    let both = BTreeSet::from(Family::ALL);
-    for (port, own) in device.ports().filter(|it| !device.is_openflow && around.has_port(it.0)) {
-        let without_carrier = if device.is_linux { &own.ignores_linkdown } else { &both };
-        let premise = Premise::of_flush(port, !tables.down.contains(port), without_carrier);
-        tables.apply(&Op::SetPremise(premise.into()));
+pub(super) fn of_dumped_ports(device: &Device, around: &Surroundings, tables: &mut Tables) {
+    for (port, own) in device.ports().filter(|it| around.has_port(it.0)) {
+        let whole = own.part_of.as_ref().map_or(own, |it| &device.interfaces[it]);
+        // Linux opens a subinterface again with its parent.
+        let is_shut = whole.is_shut && whole.parent.as_ref().is_none_or(|it| device.is_up(it));
+        let state = match () {
+            () if !tables.down.contains(port) => PortState::Up,
+            () if is_shut => PortState::Shut,
+            () => PortState::NoCarrier,
+        };
+        let (routing, needs_carrier) = match () {
+            () if device.is_openflow && state == PortState::Up => continue,
+            () if device.is_openflow => (Routing::Flows, BTreeSet::new()),
+            () if !device.is_linux => (Routing::Configured, Family::ALL.into()),
+            () if device.has_mended_routes => (Routing::Daemon, whole.ignores_linkdown.clone()),
+            () => (Routing::Kernel, whole.ignores_linkdown.clone()),
+        };
+        let dumped = DumpedPort { port: port.clone(), state, needs_carrier, routing };
+        tables.apply(&Op::SetPremise(Premise::of_dumped(dumped).into()));
     }
 }
 
@@ -202,7 +215,7 @@ pub(super) fn of_carried_ports(device: &Device, around: &Surroundings, tables: &
         let wholes = own.part_of.iter().flat_map(|whole| [(port, whole), (whole, port)]);
         for (port, other) in parents.map(|it| (port, it)).chain(wholes) {
             let premise = Premise::of_carried(port, other);
-            if around.has_port(other) && !premise.is_broken_by_shuts(&tables.down) {
+            if around.has_port(other) && !premise.claim.is_broken_by_shuts(&tables.down) {
                 tables.apply(&Op::SetPremise(premise.into()));
             }
         }

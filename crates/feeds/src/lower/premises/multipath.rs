@@ -1,8 +1,7 @@
 //! Unless it is told to ignore them, Linux goes on using the next hops that have lost their carrier.
 //!
-//! A routing daemon mends its routes, and the kernel mends next-hop objects. A route by hand is taken
-//! to be installed like the router's others, so a router with either claims only the ports of its static
-//! multipath routes.
+//! A routing daemon mends its routes, and the kernel mends next-hop objects. So a router with either
+//! claims only the ports of its static multipath routes, and its import lists the routes that are mended.
 
 use hopcheck_model::{Claim, Family, Op, Prefix, Premise, Tables};
 

@@ -336,7 +336,7 @@ impl VrfRoutes<'_> {
             Subject::Destinations => "to",
             Subject::Sources => "from",
             Subject::Route => "route",
-            Subject::Prefix(_) => "mapped to",
+            Subject::Prefix(_) | Subject::InVrf(..) => "mapped to",
         };
         let (id, why) = (format!("{word} {} {dst}", self.name).into(), at_stake.why.into());
         Premise { id, claim: self.claim(dst, leads, at_stake), why }
