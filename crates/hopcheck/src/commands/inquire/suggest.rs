@@ -6,8 +6,8 @@ use crate::output::{Printer, progress};
 use hopcheck_engine::{Audit, Engine};
 use hopcheck_model::json::{self, Json};
 use hopcheck_model::{
-    Action, Family, Intent, Interval, Judgement, Match, Must, Name, Network, Op, Place, Port,
-    PortSet, Prefix, Scope, Step, SwitchId, Tables, VrfId,
+    Action, Family, Intent, Interface, Interval, Judgement, Match, Must, Name, Network, Op, Place, Port,
+    PortSet, Prefix, Role, Scope, Step, SwitchId, Tables, VrfId,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -69,7 +69,8 @@ impl Args {
         owned.sort_by_key(|it| it.dest);
 
         let spinner = progress::spinner("checking the drafts");
-        let drafts: Vec<[Intent; 3]> = owned.iter().map(|it| it.drafts(&network)).collect();
+        let from = surveyed.entries();
+        let drafts: Vec<[Intent; 3]> = owned.iter().map(|it| it.drafts(&network, &from)).collect();
         // Few filters bear on ICMP, so it is quick to check, and it rules out many a `reach`.
         let mut broken =
             surveyed.broken(drafts.iter().flat_map(|[owner, _, ping]| [owner, ping]))?;
@@ -109,6 +110,48 @@ impl Surveyed {
         Ok(faults.into_iter().filter_map(|it| it.witness.intent).collect())
     }
 
+    fn management_ports(&self, switch: SwitchId) -> impl Iterator<Item = &Interface> {
+        let all = self.delivering.get(&switch).into_iter().flat_map(|it| it.interfaces.iter());
+        all.filter(|it| it.role == Role::Management)
+    }
+
+    /// All but the management ports, which carry none of the network's traffic. `None` stands for all.
+    fn entries(&self) -> Option<Vec<Place>> {
+        let network = self.engine.network();
+        let mut managed = BTreeMap::<&str, Vec<&str>>::new();
+        for (id, switch) in network.switches() {
+            let own = self.management_ports(id).map(|it| &it.name);
+            for port in own.filter(|it| switch.ports.get(*it) == Some(&Port::Edge)) {
+                managed.entry(&switch.name).or_default().push(port);
+            }
+        }
+        let mut is_clear = BTreeMap::new();
+        // The first that takes in no management port.
+        let mut broadest = |choices: &[(&str, Option<&str>)]| {
+            let mut all = choices.iter().map(|&(switch, port)| (Name::from(switch), port.map(Name::from)));
+            all.find(|it| {
+                *is_clear.entry(it.clone()).or_insert_with(|| {
+                    let place = Place { switch: it.0.clone(), port: it.1.clone() };
+                    !managed.iter().any(|(switch, own)| own.iter().any(|it| place.holds(switch, Some(it))))
+                })
+            })
+        };
+        let alike = |name: &str| format!("{}*", name.trim_end_matches(|it: char| it.is_ascii_digit()));
+        let mut places = BTreeSet::new();
+        for (_, switch) in network.switches().take_while(|_| !managed.is_empty()) {
+            let name = switch.name.as_str();
+            if managed.contains_key(name) || switch.transit {
+                for port in switch.edge_ports().map(Name::as_str) {
+                    places.extend(broadest(&[("*", Some(&alike(port))), ("*", Some(port)), (name, Some(port))]));
+                }
+            } else {
+                places.extend(broadest(&[(&alike(name), None), (name, None)]));
+            }
+        }
+        let places = Vec::from_iter(places.into_iter().map(|(switch, port)| Place { switch, port }));
+        (!places.is_empty()).then_some(places)
+    }
+
     fn owners(&self) -> BTreeMap<Dest, BTreeSet<SwitchId>> {
         let mut owners = BTreeMap::<Dest, BTreeSet<SwitchId>>::new();
         for (&switch, tables) in &self.delivering {
@@ -120,7 +163,12 @@ impl Surveyed {
                     }
                     _ => true,
                 };
-                if delivers && dst.length() > 0 {
+                let mut managing = self.management_ports(switch);
+                let is_for_management = managing.any(|port| {
+                    *self.engine.network().vrf_name(vrf) == port.vrf
+                        && port.addresses.iter().any(|it| it.subnet().covers(dst))
+                });
+                if delivers && dst.length() > 0 && !is_for_management {
                     owners.entry((vrf, dst)).or_default().insert(switch);
                 }
             }
@@ -157,14 +205,14 @@ fn owned(owners: BTreeMap<Dest, BTreeSet<SwitchId>>) -> Vec<Owned> {
 
 impl Owned {
     /// Ownership, reachability, and reachability for ICMP, which filters seldom stop.
-    fn drafts(&self, network: &Network) -> [Intent; 3] {
+    fn drafts(&self, network: &Network, from: &Option<Vec<Place>>) -> [Intent; 3] {
         let (vrf, prefix) = self.dest;
         let place = |&switch| Place { switch: network.switch_name(switch).clone(), port: None };
         let owners: Vec<Place> = self.owners.iter().map(place).collect();
         let draft = |word: &str, must| Intent {
             id: format!("{word} {prefix} in {}", network.vrf_name(vrf)).into(),
             must,
-            from: None,
+            from: from.clone().filter(|_| must == Must::Reach),
             matching: Match::route(vrf, prefix),
             except: self.except.clone(),
             to: (must == Must::Reach).then(|| owners.clone()),
