@@ -172,11 +172,11 @@ impl Plane {
         supposed
     }
 
-    /// A port that was dumped as up shows by its state that it has lost its static routes, until it is
-    /// opened. Any other can't show that once it is shut.
+    /// A port shows by its state that it has lost its static routes, until it is opened. One that was
+    /// dumped with no carrier can't show that once it is shut.
     fn doubt_static_routes(&self, step: &Step, (end @ (switch, port), up): &(End, bool)) -> Option<Judgement> {
         let premises = self.outdated.premises(*switch);
-        let is_static = premises.static_routes(port).filter(|_| *up != premises.was_dumped_down(port))?;
+        let is_static = premises.static_routes(port).filter(|_| *up != (premises.dumped_state(port) == Some(PortState::NoCarrier)))?;
         let (own, interfaces) = (self.tables.switch(*switch), self.outdated.interfaces(*switch));
         let subnets = Vec::<Prefix>::from_iter(subnets_of(&interfaces, port));
         let gone = self.tables.routes_of(*switch).into_iter().filter_map(|(layer, action)| {

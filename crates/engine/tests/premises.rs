@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use hopcheck_engine::Engine;
+use hopcheck_model::{DumpedPort, PortState};
 use hopcheck_model::{
     Action, Change, Claim, Edit, Family, Filter, Interface, KeyRange, Leads, Match, Network, Op,
     Outcome, PortSet, Prefix, Premise, Role, Scope, Seq, Stage, Step, Subject, SwitchId, Tables,
@@ -224,7 +225,10 @@ fn a_route_beyond_a_management_ports_subnet_is_in_doubt_with_no_premise() {
 fn any_op_beside_a_flush(below: Below) -> Op {
     match (any_op(below), below(8)) {
         (Op::SetPremise(_), roll) => {
-            Op::SetPremise(Premise::of_flush(&"a".into(), roll > 0, &[].into()).into())
+            let state = if roll > 0 { PortState::Up } else { PortState::NoCarrier };
+            let (needs_carrier, routing) = Default::default();
+            let dumped = DumpedPort { port: "a".into(), state, needs_carrier, routing };
+            Op::SetPremise(Premise::of_dumped(dumped).into())
         }
         (Op::DeletePremise { .. }, _) => Op::SetPort { port: "a".into(), up: false },
         (Op::SetRoute { vrf, dst, .. }, 0) => Op::SetRoute { vrf, dst, action: Action::Discard },
@@ -235,7 +239,7 @@ fn any_op_beside_a_flush(below: Below) -> Op {
 
 /// Takes the shut port's routes away, and looks whether another forwards in the place of one.
 fn falls_back(tables: &Tables, scope: &Scope) -> bool {
-    let was_up = |it: &Arc<Premise>| matches!(it.claim, Claim::Multipath { up: true, .. });
+    let was_up = |it: &Arc<Premise>| matches!(it.claim, Claim::Dumped(DumpedPort { state: PortState::Up, .. }));
     let (gone, left): (Vec<_>, Vec<_>) = tables.routes.iter().partition(|it| match it.1 {
         Action::Group(id) => tables.groups.get(id) == Some(&ports("a")),
         action => *action == Action::Ports(ports("a")),

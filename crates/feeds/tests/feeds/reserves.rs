@@ -1,7 +1,7 @@
 //! What a dump doesn't use, and a change by hand or an edit of the dump would bring into use.
 
 use hopcheck_feeds::{Format, import};
-use hopcheck_model::{Op, VrfId};
+use hopcheck_model::{Edit, LocalPrefixes, Op, VrfId};
 use serde_json::json;
 
 use crate::Model;
@@ -143,6 +143,63 @@ fn so_do_those_of_the_far_end_if_it_ignores_routes_with_no_carrier() {
             .after_on("b", &port("up", false))
             .expect(&[(ACROSS, wanted)]);
     }
+}
+
+/// Each withdraws its route once the link has no carrier, and the default route takes the packets.
+#[test]
+fn or_has_them_from_a_daemon_or_by_a_next_hop_object() {
+    for origin in ["proto bgp", "nhid 7"] {
+        let routes = format!("default via 10.4.0.9 dev wan\n10.9.0.0/16 {origin}");
+        edited(&[WAN, ["a/routes.txt", "10.9.0.0/16", &routes]], &[])
+            .after_on("b", &port("up", false))
+            .expect(&[(ACROSS, "unknown"), ("a 10.2.0.2", "no_live_port a")]);
+    }
+}
+
+#[test]
+fn a_link_is_in_doubt_while_an_end_that_may_only_lack_a_carrier_waits_for_an_opening_by_hand() {
+    let dumped = |far| {
+        let flags = |switch, flags| [switch, "up: <UP,LOWER_UP>", flags];
+        edited(&[flags("a/interfaces.txt", far), flags("b/interfaces.txt", "up: <BROADCAST>")], &[])
+    };
+    let waiting = || dumped("up: <NO-CARRIER,UP>");
+    waiting().expect(&[(ACROSS, "no_live_port a")]);
+    let half_open = || waiting().after_on("b", &port("up", true));
+    half_open().expect(&[(ACROSS, "unknown")]);
+    half_open().after_on("a", &port("up", true)).expect(&[(ACROSS, "delivered b:lan")]);
+    waiting().after_on("a", &port("up", true)).expect(&[(ACROSS, "no_live_port a")]);
+    dumped("up: <BROADCAST>").after_on("b", &port("up", true)).expect(&[(ACROSS, "no_live_port a")]);
+}
+
+#[test]
+fn so_is_a_subinterface_once_its_parent_is_opened() {
+    let interfaces =
+        "1: p: <BROADCAST>\n inet 10.0.0.1/24\n2: p.7@p: <NO-CARRIER,UP>\n inet 10.7.0.1/24";
+    let files = [("a/interfaces.txt", interfaces), ("a/routes.txt", "10.7.0.0/24 dev p.7 linkdown")];
+    let opened = || Model::new(Format::Linux, &files).after_on("a", &port("p", true));
+    opened().expect(&[("a 10.7.0.9", "unknown")]);
+    opened().after_on("a", &port("p.7", true)).expect(&[("a 10.7.0.9", "delivered a:p.7")]);
+}
+
+#[test]
+fn a_subnet_is_a_links_only_until_that_is_removed_with_no_interfaces_too() {
+    let import = edited(&[], &[]).import;
+    let ends = ["a", "b"].map(|it| (import.network.switch_id(it).unwrap(), "up".into()));
+    let mut local = LocalPrefixes::new(import.network.into());
+    for (&switch, tables) in &import.base {
+        tables.local.values().for_each(|it| local.apply(switch, &Op::SetLocal(it.clone())));
+    }
+    let counts = |local: &LocalPrefixes| {
+        let all = local.overlapping(VrfId(0), "10.2.0.0/30".parse().unwrap());
+        all.filter(|it| it.is_link).count()
+    };
+    assert_eq!(counts(&local), 2);
+    local.edit(&Edit::RemoveLink(ends.clone()));
+    assert_eq!(counts(&local), 0);
+    local.edit(&Edit::AddLink(ends.clone()));
+    assert_eq!(counts(&local), 2);
+    local.edit(&Edit::RemoveSwitch(ends[1].0));
+    assert_eq!(counts(&local), 0);
 }
 
 #[test]

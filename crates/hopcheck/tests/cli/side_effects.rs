@@ -53,26 +53,99 @@ fn shut_under(dst: &str) -> TempDir {
     import(&[("BROADCAST", "default via 10.2.1.2 dev p"), (NO_CARRIER, &far)])
 }
 
+fn both_open() -> String {
+    change("r1", 1, &[set_q(true)]) + &change("r2", 1, &[set_q(true)])
+}
+
 #[test]
-fn an_opening_must_pass_with_its_far_end_up() {
-    for (dst, status) in [("10.1.1.0/24", 0), ("10.7.0.0/24", 3)] {
+fn a_link_with_routes_is_opened_at_both_ends() {
+    for (dst, status) in [("10.1.1.0/24", 0), ("10.7.0.0/24", 1)] {
         let (dir, opening) = (shut_under(dst), change("r1", 1, &[set_q(true)]));
-        assert_eq!(offline(&dir, "plan", &opening).code == 0, status == 0);
-        let gated = loaded(&dir).run("submit", &["--if-safe", "-"], &opening);
+        assert_ne!(offline(&dir, "plan", &opening).code, 0);
+        let cluster = loaded(&dir);
+        let gated = cluster.run("submit", &["--if-safe", "-"], &opening);
         for run in [offline(&dir, "check", &opening), gated] {
+            let said = run.exits(3).stdout;
+            assert!(said.contains("r2: route by q") && said.contains("at both ends"), "{said}");
+        }
+        assert_eq!(offline(&dir, "plan", &both_open()).code, status);
+        cluster.run("submit", &["--if-safe", "--atomic", "-"], &both_open()).exits(status);
+    }
+}
+
+#[test]
+fn one_with_none_is_opened_at_one_and_takes_no_route_until_the_other_is_up() {
+    let dir = import(&[("BROADCAST", "default via 10.2.1.2 dev p"), (NO_CARRIER, "")]);
+    let cluster = loaded(&dir);
+    let gate = |line: String| cluster.run("submit", &["--if-safe", "-"], &line);
+    gate(change("r1", 1, &[set_q(true)])).exits(0);
+    let back = route("10.1.1.0/24", &["q"]);
+    gate(change("r2", 1, std::slice::from_ref(&back))).exits(3);
+    gate(change("r2", 1, &[set_q(true), back])).exits(0);
+    for dst in ["10.1.1.9", "10.2.2.1"] {
+        let said = cluster.run("trace", &["--from", "r2", "--dst", dst], "").exits(0).stdout;
+        assert!(said.contains("delivered"), "{said}");
+    }
+}
+
+#[test]
+fn an_opening_that_is_not_gated_leaves_its_link_in_doubt_until_the_far_end_is_up() {
+    let mut cluster = loaded(&shut_under("10.7.0.0/24"));
+    cluster.submit(&change("r1", 1, &[set_q(true)])).exits(3);
+    cluster.stop();
+    cluster.resume();
+    let trace = |dst| cluster.run("trace", &["--from", "r2", "--dst", dst], "");
+    trace("10.7.0.1").exits(3);
+    trace("10.1.2.9").exits(0);
+    cluster.submit(&change("r2", 1, &[set_q(true)])).exits(3);
+    assert!(trace("10.7.0.1").exits(1).stdout.contains("loop"));
+}
+
+/// The dumps of the two ends were taken on either side of an opening.
+#[test]
+fn a_proposal_must_pass_either_way_while_a_links_ends_disagree() {
+    let far = "10.7.0.0/24 via 10.2.2.1 dev q linkdown";
+    let dir = import(&[(UP, "10.7.0.0/24 dev lan"), (NO_CARRIER, far)]);
+    let cluster = loaded(&dir);
+    for (action, status) in [(json!({"ports": ["p"]}), 3), (json!("deliver"), 0)] {
+        let line = json!({"switch": "r1", "seq": 1, "expect": [{"kind": "black_hole"}],
+            "ops": [{"op": "set_route", "dst": "10.7.0.0/24", "action": action}]});
+        let tried = cluster.run("submit", &["--dry-run", "-"], &line.to_string());
+        for run in [offline(&dir, "check", &line.to_string()), tried] {
             let said = run.exits(status).stdout;
             assert_eq!(said.contains("r2 q may only lack a carrier"), status == 3, "{said}");
         }
     }
 }
 
+/// r2's end is reported as down, and r1 has yet to say what it makes of that.
 #[test]
-#[should_panic(expected = "the far end is still down")]
-fn known_issue_a_far_end_with_no_agent_is_recorded_as_up_after_the_opening() {
-    let cluster = loaded(&shut_under("10.1.1.0/24"));
-    cluster.run("submit", &["--if-safe", "-"], &change("r1", 1, &[set_q(true)])).exits(0);
-    let shown = cluster.run("show", &["r2"], "").exits(0).stdout;
-    assert!(!shown.contains(r#""set_port","port":"q""#), "the far end is still down");
+fn and_moves_no_traffic_onto_a_choice_that_may_still_use_that_link() {
+    let spread = "10.1.2.0/24 proto bgp nexthop via 10.2.1.2 dev p nexthop via 10.2.2.2 dev q";
+    let dir = import(&[(UP, spread), (UP, "")]);
+    let cluster = loaded(&dir);
+    let dumped = json!({"op": "set_premise", "id": "flush q", "port": "q", "state": "shut", "why": ""});
+    let report = json!({"switch": "r2", "ops": [set_q(false), dumped], "expect": [{"kind": "black_hole"}]});
+    cluster.run("submit", &["--if-safe", "-"], &report.to_string()).exits(0);
+    let onto = json!({"op": "delete_route", "dst": "10.1.2.0/25"});
+    cluster.submit(&change("r1", 1, &[route("10.1.2.0/25", &["p"])])).exits(0);
+    let said = cluster.run("submit", &["--dry-run", "-"], &change("r1", 2, &[onto])).exits(3).stdout;
+    assert!(said.contains("r1 q may still take its share"), "{said}");
+}
+
+#[test]
+fn a_shut_of_a_port_with_no_carrier_must_delete_its_routes_too() {
+    let own = "10.7.0.0/24 via 10.2.2.2 dev q linkdown";
+    let dir = import(&[(NO_CARRIER, own), ("BROADCAST", "")]);
+    let said = offline(&dir, "check", &change("r1", 1, &[set_q(false)])).exits(3).stdout;
+    assert!(said.contains("takes its route for 10.7.0.0/24 away"), "{said}");
+    let delete = json!({"op": "delete_route", "dst": "10.7.0.0/24"});
+    offline(&dir, "check", &change("r1", 1, &[set_q(false), delete])).exits(0);
+
+    let daemons = format!("default via 10.2.1.2 dev p\n{own} proto bgp");
+    let dir = import(&[(NO_CARRIER, &daemons), ("BROADCAST", "")]);
+    let said = offline(&dir, "check", &change("r1", 1, &[set_q(false)])).exits(3).stdout;
+    assert!(said.contains("flushed route"), "{said}");
 }
 
 #[test]
@@ -102,6 +175,10 @@ fn a_filter_on_a_lan_must_name_the_ports_for_its_neighbours() {
             let said = run.exits(if is_whole { 0 } else { status }).stdout;
             assert_eq!(said.contains("is on a LAN"), !is_whole, "{said}");
         }
+        let reported = loaded(&dir);
+        let trace = ["--from", "r1", "--port", "p (to r2 p)", "--dst", "10.1.1.9", "--proto", "6"];
+        reported.submit(&line).exits(if is_whole { 0 } else { 3 });
+        assert_eq!(reported.run("trace", &trace, "").code == 3, !is_whole);
     }
 }
 
@@ -118,38 +195,40 @@ fn an_out_deny_by_source_is_in_doubt_behind_source_nat() {
     ] {
         let deny = json!({"op": "set_filter", "id": "f", "stage": stage, "priority": 9,
             "ports": [port], "match": matching, "action": "deny"});
-        let run = offline(&dir, "check", &change("r1", 1, &[deny]));
-        let said = run.exits(if is_in_doubt { 3 } else { 0 }).stdout;
-        assert_eq!(said.contains("would see the source"), is_in_doubt, "{said}");
+        let (line, cluster) = (change("r1", 1, &[deny]), loaded(&dir));
+        for run in [offline(&dir, "check", &line), cluster.submit(&line)] {
+            let said = run.exits(if is_in_doubt { 3 } else { 0 }).stdout;
+            assert_eq!(said.contains("would see the source"), is_in_doubt, "{said}");
+        }
+        let trace = ["--from", "r1", "--port", "lan", "--src", "10.1.1.9", "--dst", "10.1.2.9", "--proto", "6"];
+        let said = cluster.run("trace", &trace, "");
+        assert_eq!((said.stdout + &said.stderr).contains("would see the source"), is_in_doubt);
     }
 }
 
 #[test]
-#[should_panic(expected = "the loop is called safe")]
-fn known_issue_an_opening_that_is_not_gated_is_judged_with_its_far_end_up() {
-    let run = loaded(&shut_under("10.7.0.0/24")).submit(&change("r1", 1, &[set_q(true)]));
-    assert_ne!(run.json()[0]["result"], "safe", "the loop is called safe");
+fn the_inverse_of_a_shut_sets_the_static_routes_that_linux_has_flushed() {
+    let routes = "10.1.2.0/24 via 10.2.2.2 dev q\n10.1.3.0/24 via 10.2.1.2 dev p";
+    for more in ["", "\n10.1.4.0/24 via 10.2.2.2 dev q proto bgp"] {
+        let cluster = loaded(&import(&[(UP, &format!("{routes}{more}")), (UP, "")]));
+        let shut = json!({"switch": "r1", "ops": [set_q(false)], "expect": [{"kind": "black_hole"}]});
+        cluster.run("submit", &["--if-safe", "-"], &shut.to_string()).exits(0);
+        cluster.run("confirm", &["r1", "1"], "").exits(0);
+        cluster.run("undo", &["r1", "1"], "");
+        let history = cluster.run("history", &["--switch", "r1"], "").exits(0).stdout;
+        let wanted = json!([set_q(true), route("10.1.2.0/24", &["q"])]);
+        let last: Value = history.lines().last().unwrap().parse().unwrap();
+        assert_eq!(last["changes"][0]["ops"], wanted, "{history}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the flushed route is back")]
-fn known_issue_the_undo_of_an_installed_shut_brings_no_static_route_back() {
-    let cluster = loaded(&import(&[(UP, "10.1.2.0/24 via 10.2.2.2 dev q"), (UP, "")]));
-    let shut = json!({"switch": "r1", "ops": [set_q(false)], "expect": [{"kind": "black_hole"}]});
-    cluster.run("submit", &["--if-safe", "-"], &shut.to_string()).exits(0);
-    cluster.run("confirm", &["r1", "1"], "").exits(0);
-    let is_undone = cluster.run("undo", &["r1", "1"], "").code == 0;
-    let has_route = cluster.run("show", &["r1"], "").exits(0).stdout.contains("10.1.2.0/24");
-    assert!(!(is_undone && has_route), "the flushed route is back");
-}
-
-#[test]
-#[should_panic(expected = "both pass, and loop together")]
-fn known_issue_a_change_after_an_opening_is_judged_with_the_far_end_up() {
+fn an_opening_and_a_route_that_loop_together_do_not_both_pass() {
     let far = "10.7.0.0/24 via 10.2.2.1 dev q linkdown";
     let dir = import(&[("BROADCAST", "10.7.0.0/24 dev lan"), (NO_CARRIER, far)]);
-    let opening = change("r1", 1, &[set_q(true)]);
-    offline(&dir, "check", &opening).exits(0);
-    let both = opening + &change("r1", 2, &[route("10.7.0.0/24", &["p"])]);
-    assert_ne!(offline(&dir, "check", &both).code, 0, "both pass, and loop together");
+    let (cluster, looping) = (loaded(&dir), change("r1", 2, &[route("10.7.0.0/24", &["p"])]));
+    let after_one = offline(&dir, "check", &(change("r1", 1, &[set_q(true)]) + &looping)).exits(3);
+    assert_eq!(after_one.stdout.matches("unknown").count(), 2, "{}", after_one.stdout);
+    cluster.run("submit", &["--if-safe", "--atomic", "-"], &both_open()).exits(0);
+    assert!(cluster.run("submit", &["--if-safe", "-"], &looping).exits(1).stdout.contains("loop"));
 }

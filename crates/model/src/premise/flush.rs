@@ -43,6 +43,12 @@ impl Flushed {
             };
             let lost = match down.contains(&own.port) {
                 true if was_up => Lost { families: Family::ALL.into(), all_but: None },
+                // Linux has no route by such a port, so any is by hand.
+                true if own.routing != Routing::Configured && far_end(at, &own.port).is_some() => {
+                    let is_shut = own.state == PortState::Shut;
+                    let families = if is_shut { Family::ALL.into() } else { own.needs_carrier.clone() };
+                    Lost { families, all_but: None }
+                }
                 false if far_end(at, &own.port).is_some_and(is_cut_by_hand) => {
                     let subnets = || subnets_of(interfaces, &own.port).collect();
                     let all_but = (own.routing == Routing::Daemon).then(subnets);

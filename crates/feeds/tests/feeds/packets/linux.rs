@@ -21,7 +21,7 @@ pub const LINKS: [&str; 2] = ["l0", "l1"];
 const PROBES: u32 = 400;
 
 /// The router's address on a port, its prefix length, and the gateway there.
-fn addresses(router: usize, port: &str, is_v6: bool) -> (String, u8, String) {
+pub fn addresses(router: usize, port: &str, is_v6: bool) -> (String, u8, String) {
     let link = LINKS.iter().position(|it| *it == port);
     let edge = EDGE_PORTS.iter().position(|it| *it == port).unwrap_or(EDGE_PORTS.len());
     match (link, is_v6) {
@@ -248,12 +248,29 @@ impl Lab {
         self.routers.iter().zip(ROUTERS).flat_map(|(it, name)| dump(it, name, as_text)).collect()
     }
 
+    /// Waits until both ends have seen that a link is up, or that it isn't.
+    pub fn await_link(&self, link: &str, is_up: bool) {
+        let (test, shown) = (if is_up { "until" } else { "while" }, format!("ip link show dev {link}"));
+        for router in &self.routers {
+            router.sh(&format!("{test} {shown} | grep -q 'state UP'; do sleep 0.01; done"));
+        }
+    }
+
     /// Sends a random packet for each id, and holds its end against the model's.
-    pub fn probe(
+    pub fn probe(&self, draw: &mut Draw, model: &Model, ids: Range<u32>, tally: &mut Tally) -> Result<(), String> {
+        self.probe_some(draw, model, (ids, true), tally)
+    }
+
+    /// The same, with none to or from the routers themselves.
+    pub fn probe_forwarding(&self, draw: &mut Draw, model: &Model, ids: Range<u32>, tally: &mut Tally) -> Result<(), String> {
+        self.probe_some(draw, model, (ids, false), tally)
+    }
+
+    fn probe_some(
         &self,
         draw: &mut Draw,
         model: &Model,
-        ids: Range<u32>,
+        (ids, has_own): (Range<u32>, bool),
         tally: &mut Tally,
     ) -> Result<(), String> {
         let Lab { routers, outside, .. } = self;
@@ -277,6 +294,7 @@ impl Lab {
                     .unwrap()
             };
             match draw.below(12) {
+                _ if !has_own => {}
                 0 => probe.dst = own(draw.below(2), draw),
                 1 => {
                     (probe.src, probe.port, probe.proto, probe.dscp) =

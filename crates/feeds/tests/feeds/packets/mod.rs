@@ -10,6 +10,7 @@ pub mod namespace;
 mod nftables;
 mod openflow;
 mod probe;
+mod sequences;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
