@@ -164,7 +164,7 @@ fn any_step(draw: &mut Draw, model: &Model, routers: &Routers) -> Step {
         }
         _ => Vec::from_iter((0..2).map(|it| port_change(draw, model, it, port, !routers.is_up(port)))),
     };
-    Step { changes, ..Step::default() }
+    Step { changes: changes.into(), ..Step::default() }
 }
 
 fn try_seed(seed: u64, tally: &mut Tally, counts: &mut BTreeMap<&str, usize>) {
