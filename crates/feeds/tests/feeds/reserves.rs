@@ -149,7 +149,7 @@ fn so_do_those_of_the_far_end_if_it_ignores_routes_with_no_carrier() {
 #[test]
 fn or_has_them_from_a_daemon_or_by_a_next_hop_object() {
     for origin in ["proto bgp", "nhid 7"] {
-        let routes = format!("default via 10.4.0.9 dev wan\n10.9.0.0/16 {origin}");
+        let routes = format!("default via 10.4.0.9 dev wan\n10.2.0.0/30 dev up\n10.9.0.0/16 {origin}");
         edited(&[WAN, ["a/routes.txt", "10.9.0.0/16", &routes]], &[])
             .after_on("b", &port("up", false))
             .expect(&[(ACROSS, "unknown"), ("a 10.2.0.2", "no_live_port a")]);

@@ -19,6 +19,8 @@ const STEPS: u32 = 16;
 /// After each step. All of a lab's must be fewer than a thousand, to be new flows.
 const PROBES: u32 = 50;
 
+const PORTS: [&str; 4] = ["e0", "e1", "l0", "l1"];
+
 type Ports = Vec<&'static str>;
 
 /// Two routers. The test is their routing daemon.
@@ -77,13 +79,14 @@ impl Routers {
             let Op::SetRoute { action: Action::Ports(ports), .. } = op else { return true };
             ports.iter().all(|port| {
                 let sets = |up| step.ops().any(|it| it == (switch, &set_port(port, up)));
-                sets(true) || !sets(false) && !self.shut.iter().any(|it| *it == (switch.index(), port))
+                let is_open = sets(true) || !sets(false) && !self.shut.iter().any(|it| *it == (switch.index(), port));
+                is_open && PORTS.contains(&port)
             })
         })
     }
 
     fn install(&mut self, step: &Step) {
-        let name = |port: &str| ["e0", "e1", "l0", "l1"].into_iter().find(|it| *it == port).unwrap();
+        let name = |port: &str| PORTS.into_iter().find(|it| *it == port).unwrap();
         for (switch, op) in step.ops() {
             if let Op::SetPort { port, up } = op {
                 self.set_port(switch.index(), name(port), *up);
