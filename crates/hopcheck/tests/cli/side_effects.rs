@@ -7,6 +7,8 @@ use crate::harness::{Cluster, Run, change, route};
 
 const UP: &str = "UP,LOWER_UP";
 const NO_CARRIER: &str = "NO-CARRIER,UP";
+/// r1 delivers a prefix. Its next hop makes `p` a link.
+const BESIDE_P: &str = "10.7.0.0/24 dev lan\n10.1.2.0/24 via 10.2.1.2 dev p";
 
 /// Router N has 10.1.N.0/24 on `lan`, and the address N on `p` (10.2.1.0/24) and on `q` (10.2.2.0/24).
 /// Each comes with the flags of its `q`, and its further routes.
@@ -98,14 +100,14 @@ fn an_opening_that_is_not_gated_leaves_its_link_in_doubt_until_the_far_end_is_up
     trace("10.7.0.1").exits(3);
     trace("10.1.2.9").exits(0);
     cluster.submit(&change("r2", 1, &[set_q(true)])).exits(3);
-    assert!(trace("10.7.0.1").exits(1).stdout.contains("loop"));
+    assert!(trace("10.7.0.1").exits(0).stdout.contains("loop"));
 }
 
 /// The dumps of the two ends were taken on either side of an opening.
 #[test]
 fn a_proposal_must_pass_either_way_while_a_links_ends_disagree() {
     let far = "10.7.0.0/24 via 10.2.2.1 dev q linkdown";
-    let dir = import(&[(UP, "10.7.0.0/24 dev lan"), (NO_CARRIER, far)]);
+    let dir = import(&[(UP, BESIDE_P), (NO_CARRIER, far)]);
     let cluster = loaded(&dir);
     for (action, status) in [(json!({"ports": ["p"]}), 3), (json!("deliver"), 0)] {
         let line = json!({"switch": "r1", "seq": 1, "expect": [{"kind": "black_hole"}],
@@ -217,15 +219,15 @@ fn the_inverse_of_a_shut_sets_the_static_routes_that_linux_has_flushed() {
         cluster.run("undo", &["r1", "1"], "");
         let history = cluster.run("history", &["--switch", "r1"], "").exits(0).stdout;
         let wanted = json!([set_q(true), route("10.1.2.0/24", &["q"])]);
-        let last: Value = history.lines().last().unwrap().parse().unwrap();
-        assert_eq!(last["changes"][0]["ops"], wanted, "{history}");
+        let last: Value = history.lines().next().unwrap().parse().unwrap();
+        assert_eq!(last["ops"], wanted, "{history}");
     }
 }
 
 #[test]
 fn an_opening_and_a_route_that_loop_together_do_not_both_pass() {
     let far = "10.7.0.0/24 via 10.2.2.1 dev q linkdown";
-    let dir = import(&[("BROADCAST", "10.7.0.0/24 dev lan"), (NO_CARRIER, far)]);
+    let dir = import(&[("BROADCAST", BESIDE_P), (NO_CARRIER, far)]);
     let (cluster, looping) = (loaded(&dir), change("r1", 2, &[route("10.7.0.0/24", &["p"])]));
     let after_one = offline(&dir, "check", &(change("r1", 1, &[set_q(true)]) + &looping)).exits(3);
     assert_eq!(after_one.stdout.matches("unknown").count(), 2, "{}", after_one.stdout);

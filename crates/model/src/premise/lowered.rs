@@ -124,8 +124,8 @@ impl Premises {
         if lowered == present {
             return Vec::new();
         }
-        let held = present.filter(|it| !it.matching.is_empty() && is_held(&it.matching));
-        let beyond = held.map(|it| self.beyond(it)).unwrap_or_default();
+        let mut beyond = present.map(|it| self.beyond(it)).unwrap_or_default();
+        beyond.retain(|it| !it.matching.is_empty() && is_held(&it.matching));
         let Some(premise) = self.lowered.values().next() else { return beyond };
         let sides = [("removed", lowered), ("added", present.filter(|it| !it.is_deny_on_top()))];
         let rules = sides.into_iter().filter_map(|(how, filter)| {
