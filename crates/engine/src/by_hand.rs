@@ -4,6 +4,8 @@
 //! the ends disagree no premise is broken, and a proposal has to pass whichever of them is right.
 //! And Linux doesn't bring back the static routes that went with a shut, though the tables are then as before.
 
+use std::net::IpAddr;
+
 use hopcheck_model::{
     Action, Change, Claim, DumpedPort, Judgement, Name, Op, Port, PortState, Prefix, Premise, Reason,
     Routing, Seq, Step, SwitchId, TO, Written, subnets_of,
@@ -39,7 +41,7 @@ impl Engine {
             return Some((doubt, None));
         }
         let links = plane.disputed_links(step, &set, blind);
-        let all = [plane.suppose_carriers(&links), plane.suppose_uses(&links), plane.suppose_flushes(&set)];
+        let all = [plane.suppose_carriers(&links), plane.suppose_uses(&links), plane.suppose_flushes(&set), plane.suppose_subnets(step, &set)];
         all.into_iter().filter(|it| !it.reasons.is_empty()).find_map(|it| self.doubt_if(it, step, blind))
     }
 
@@ -167,6 +169,26 @@ impl Plane {
                 let premise = Premise::of_dumped(DumpedPort { state: PortState::Up, ..dumped.clone() });
                 add(&mut supposed.beside, end.0, [Op::SetPremise(premise.into())]);
                 supposed.reasons.push(format!("{} may have routes to lose", self.name_of(end)));
+            }
+        }
+        supposed
+    }
+
+    /// An edge port that was dumped as down may have lacked the routes for its subnets, which come back with it.
+    fn suppose_subnets(&self, step: &Step, set: &[(End, bool)]) -> Supposition {
+        let mut supposed = Supposition::default();
+        for (end @ (switch, port), _) in set.iter().filter(|it| it.1 && self.far_end(&it.0).is_none()) {
+            let (was_down, all) = (self.outdated.premises(*switch).was_dumped_down(port), self.outdated.interfaces(*switch));
+            let Some(own) = all.iter().find(|it| was_down && it.name == *port) else { continue };
+            let Some(vrf) = self.network().vrf_id(&own.vrf) else { continue };
+            let is_routed = |ip| !matches!(ip, IpAddr::V6(it) if it.is_unicast_link_local());
+            for dst in own.addresses.iter().filter(|it| is_routed(it.ip)).map(|it| it.subnet()) {
+                let op = Op::SetRoute { vrf, dst, action: Action::Ports([port].into_iter().collect()) };
+                let is_missing = self.restoring(*switch, &op) == [Op::DeleteRoute { vrf, dst }];
+                if is_missing && dst.length() < dst.family().width() && !writes(step, *switch, Written::Route(vrf, dst)) {
+                    add(&mut supposed.beside, *switch, [op]);
+                    supposed.reasons.push(format!("{} brings back its route for {dst}", self.name_of(end)));
+                }
             }
         }
         supposed

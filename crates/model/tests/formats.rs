@@ -2,6 +2,7 @@
 
 use hopcheck_model::json::{self, Json};
 use hopcheck_model::{Change, Judgement, Network, Outcome, Reason, Seq, Step, limits};
+use hopcheck_model::{Claim, Op, Premise};
 use proptest::prelude::*;
 
 const NETWORK: &str = r#"{"vrfs": ["default", "blue"],
@@ -29,6 +30,10 @@ const CHANGE: &str = r#"{"switch": "tor1", "seq": 7, "after": {"agg1": 12}, "tim
   {"op": "set_premise", "id": "v", "lowered": true, "why": "nftables"},
   {"op": "set_premise", "id": "w", "stage": "out", "priority": -2, "ports": ["h1"], "match": {"vrf": "blue", "dport": 22}, "action": "deny", "why": ""},
   {"op": "set_premise", "id": "x", "port": "h1", "up": true, "multipath": true, "dst": "::/0", "why": "Linux"},
+  {"op": "set_premise", "id": "y", "port": "h1", "state": "no_carrier", "needs_carrier": [6], "routing": "daemon", "why": ""},
+  {"op": "set_premise", "id": "z", "port": "h1.7", "carried_by": "h1", "why": ""},
+  {"op": "set_premise", "id": "a", "vrf": "blue", "ports": ["up1"], "daemon": [["10.1.0.0/16", 24], ["::/0", 0]], "why": ""},
+  {"op": "set_premise", "id": "b", "subject": "::/0", "subject_vrf": "blue", "dst": "10.0.0.1", "why": ""},
   {"op": "delete_premise", "id": "s"},
   {"op": "set_unmodelled", "id": "miss", "stage": "out", "priority": -4, "ports": ["h1"], "why": ""},
   {"op": "set_unmodelled", "id": "mpls", "stage": "route", "priority": 8, "match": {"vrf": "blue"}, "why": ""},
@@ -45,6 +50,26 @@ fn network() -> Network {
 
 fn parse(line: &str) -> Change {
     json::parse_change(&network(), line.as_bytes()).unwrap()
+}
+
+#[test]
+fn the_premises_that_release_0_8_0_hid_in_ports_names_are_read_from_files_and_from_disk() {
+    let read = |fields: &str| {
+        parse(&with_op(&format!(r#"{{"op": "set_premise", "id": "p", "why": "", {fields}}}"#))).ops[1].clone()
+    };
+    for (port, up, within, now) in [
+        ("h1 (flush)", true, None, r#""state": "up", "needs_carrier": [4, 6]"#),
+        ("h1 (flush)", true, Some("::/0"), r#""state": "up", "needs_carrier": [6]"#),
+        ("h1 (flush)", false, Some("0.0.0.0/32"), r#""state": "no_carrier""#),
+        ("h1 (goes down with) up1", true, None, r#""carried_by": "up1""#),
+    ] {
+        let wanted = read(&format!(r#""port": "h1", {now}"#));
+        let dst = within.map_or(String::new(), |it| format!(r#", "dst": "{it}""#));
+        assert_eq!(read(&format!(r#""port": "{port}", "up": {up}, "multipath": true{dst}"#)), wanted);
+        let claim = Claim::Multipath { port: port.into(), up, within: within.map(|it| it.parse().unwrap()) };
+        let stored = Op::SetPremise(Premise { id: "p".into(), claim, why: String::new() }.into());
+        assert_eq!(postcard::from_bytes::<Op>(&postcard::to_stdvec(&stored).unwrap()).unwrap(), wanted);
+    }
 }
 
 fn with_op(op: &str) -> String {

@@ -136,6 +136,19 @@ fn and_moves_no_traffic_onto_a_choice_that_may_still_use_that_link() {
 }
 
 #[test]
+fn an_edge_ports_opening_is_judged_with_the_subnet_that_comes_back() {
+    let dir = import(&[("BROADCAST", "")]);
+    let check = |intent: Value| {
+        std::fs::write(dir.path().join("intents.jsonl"), intent.to_string()).unwrap();
+        let args = ["check", "--network", "network.json", "--base", "base.jsonl", "--intents", "intents.jsonl", "-"];
+        Run::new(dir.path(), &args, &change("r1", 1, &[set_q(true)]))
+    };
+    let apart = |dst| json!({"id": "apart", "must": "not_reach", "match": {"dst": dst}});
+    check(apart("10.7.0.9")).exits(0);
+    assert!(check(apart("10.2.2.9")).exits(3).stdout.contains("brings back its route for 10.2.2.0/24"));
+}
+
+#[test]
 fn a_shut_of_a_port_with_no_carrier_must_delete_its_routes_too() {
     let own = "10.7.0.0/24 via 10.2.2.2 dev q linkdown";
     let dir = import(&[(NO_CARRIER, own), ("BROADCAST", "")]);

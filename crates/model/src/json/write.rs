@@ -2,6 +2,7 @@
 
 use crate::{Action, Change, Edit, Expect, Intent, Interval, Match, Must, Network, Op, Place};
 use crate::{Claim, Fields, Hook, Leads, Prefix, Rewrite, Seq, Stage, Subject, Switch, VrfId};
+use crate::{DaemonRoutes, DumpedPort, Family, Routing};
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use std::fmt;
 
@@ -211,6 +212,22 @@ fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Resu
             map.serialize_entry("multipath", &true)?;
             optional(map, "dst", within.as_ref())
         }
+        Claim::Dumped(DumpedPort { port, state, needs_carrier, routing }) => {
+            map.serialize_entry("port", port)?;
+            map.serialize_entry("state", state)?;
+            let versions = needs_carrier.iter().map(|&it| if it == Family::V4 { 4 } else { 6 });
+            optional(map, "needs_carrier", Some(Vec::<u8>::from_iter(versions)).filter(|it| !it.is_empty()))?;
+            optional(map, "routing", Some(routing).filter(|&&it| it != Routing::Configured))
+        }
+        Claim::Carried { port, by } => {
+            map.serialize_entry("port", port)?;
+            map.serialize_entry("carried_by", by)
+        }
+        Claim::Daemon(DaemonRoutes { vrf, ports, prefixes }) => {
+            optional(map, "vrf", Some(network.vrf_name(*vrf)).filter(|name| *name != "default"))?;
+            map.serialize_entry("ports", ports)?;
+            map.serialize_entry("daemon", prefixes)
+        }
         Claim::Port { port, up } => {
             map.serialize_entry("port", port)?;
             map.serialize_entry("up", up)
@@ -218,6 +235,10 @@ fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Resu
         Claim::Routes { subject, vrf, dst, arrivals, leads } => {
             match subject {
                 Subject::Prefix(other) => map.serialize_entry("subject", other)?,
+                Subject::InVrf(vrf, other) => {
+                    map.serialize_entry("subject", other)?;
+                    map.serialize_entry("subject_vrf", network.vrf_name(*vrf))?;
+                }
                 word => map.serialize_entry("subject", word)?,
             }
             route_key(map, network, (*vrf, *dst))?;
