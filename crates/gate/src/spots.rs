@@ -34,9 +34,13 @@ impl Moment {
         Self { time_us: sequencer.after_reports_us(), wall_us: now_us }
     }
 
-    /// Whether a report from before the question has come, and is in no cut yet.
+    /// Whether a switch that isn't stale may have a change from before the question that is in no cut yet.
+    pub fn awaits_reports<T>(&self, sequencer: &Sequencer<T>) -> bool {
+        sequencer.awaits_turns_before(self.time_us)
+    }
+
     pub(crate) fn awaits_turns<T>(&self, view: &View<T>) -> bool {
-        view.sequencer.awaits_turns_before(self.time_us)
+        self.awaits_reports(view.sequencer)
     }
 
     pub(crate) fn of<T>(view: &View<T>) -> Self {
@@ -55,6 +59,8 @@ pub(crate) struct Spot {
     pub(crate) known_us: u64,
     /// An agent's report has met a gated change, and is about to be sent again.
     pub(crate) is_mending: bool,
+    /// It is only stale, and by no more than its source means to be.
+    pub(crate) keeps_its_lag: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -85,7 +91,7 @@ impl Foreseen {
 
 impl Spot {
     pub(crate) fn new(cause: BlindCause, since_us: u64) -> Self {
-        Self { cause, seq: None, since_us, known_us: 0, is_mending: false }
+        Self { cause, seq: None, since_us, known_us: 0, is_mending: false, keeps_its_lag: false }
     }
 
     fn is_awaited(&self, asked: Moment, now_us: u64) -> bool {
@@ -155,6 +161,7 @@ impl Spots {
             cause: spot.cause,
             since_us: spot.since_us,
             known_us: Some(spot.known_us).filter(|&it| it > 0),
+            keeps_its_lag: spot.keeps_its_lag,
         })
     }
 

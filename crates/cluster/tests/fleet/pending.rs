@@ -451,12 +451,17 @@ fn so_is_one_that_was_on_its_way_when_the_gate_passed_that_change() {
     let mut lab = Lab::new();
     lab.lag_us = 40_000;
     lab.ticks(SECOND);
+    // The gate waits for whatever was installed before it was asked.
+    let gated = lab.world.gate("s1", "", &[&out_of(A, "host")]);
+    lab.ticks(4);
     let report = lab.report(lab.world.change("s2", r#""seq": 1,"#, &[&out_of(A, "host")]));
     let mut on_its_way = std::mem::take(&mut lab.world.waiting);
     lab.s2_says.last_seq = Seq(1);
-    lab.ticks(SECOND / 100);
-    let gated = lab.world.gate("s1", "", &[&out_of(A, "host")]);
-    while lab.world.leader.last_placed() < Position(2) {
+    for ticks in 0.. {
+        if lab.world.leader.last_placed() == Position(2) {
+            break;
+        }
+        assert!(ticks < SECOND, "the gated change is never placed");
         lab.ticks(1);
     }
     lab.world.waiting.append(&mut on_its_way);

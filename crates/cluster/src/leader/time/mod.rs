@@ -5,6 +5,7 @@ mod grants;
 mod stored;
 mod trust;
 
+use hopcheck_gate::Moment;
 use hopcheck_ledger::{Entry, Error, Head, Placed};
 use hopcheck_model::Position;
 use hopcheck_order::HandedTime;
@@ -36,6 +37,11 @@ impl Leader {
     /// The nodes' time has moved so far ahead of the one that is handed in.
     pub fn handle_nodes_time(&mut self, ahead_us: i64) {
         self.sequencer.handle_nodes_time(ahead_us);
+    }
+
+    /// Whether a question about the network as it is now must still wait for switches that aren't stale.
+    pub fn awaits_reports(&self, asked: Moment) -> bool {
+        asked.awaits_reports(&self.sequencer)
     }
 
     /// The time that gateways are to tell, and what the next leader needs to carry it on.
