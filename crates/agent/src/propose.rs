@@ -264,7 +264,8 @@ fn difference(recorded: &Tables, now: &Tables, mut next: Tables) -> Vec<Op> {
     unmodelled.retain(|_, rule| !is_lowered(rule));
     unmodelled.extend(next.unmodelled);
     // Only an import lists a daemon's routes, and an edit of the rules leaves those alone.
-    let listed = recorded.premises.by_id().values().filter(|it| matches!(it.claim, Claim::Daemon(_)));
+    let listed =
+        recorded.premises.by_id().values().filter(|it| matches!(it.claim, Claim::Daemon(_)));
     listed.for_each(|it| _ = next.premises.put(&it.id, Some(it)));
     let target =
         Tables { filters: next.filters, premises: next.premises, unmodelled, ..recorded.clone() };

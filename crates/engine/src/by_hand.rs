@@ -7,8 +7,8 @@
 use std::net::IpAddr;
 
 use hopcheck_model::{
-    Action, Change, Claim, DumpedPort, Judgement, Name, Op, Port, PortState, Prefix, Premise, Reason,
-    Routing, Seq, Step, SwitchId, TO, Written, subnets_of,
+    Action, Change, Claim, DumpedPort, Judgement, Name, Op, Port, PortState, Prefix, Premise,
+    Reason, Routing, Seq, Step, SwitchId, TO, Written, subnets_of,
 };
 
 use crate::store::{Plane, Side};
@@ -32,7 +32,8 @@ impl Engine {
     /// For a step that is proposed. Ask before applying it.
     pub fn doubt_by_hand(&mut self, step: &Step, blind: &Blind) -> Further {
         let plane = &self.plane;
-        let is_a_report = !step.changes.is_empty() && step.changes.iter().all(|it| it.time_us.is_some());
+        let is_a_report =
+            !step.changes.is_empty() && step.changes.iter().all(|it| it.time_us.is_some());
         if is_a_report || plane.outdated.has_no_premises() {
             return None;
         }
@@ -41,8 +42,15 @@ impl Engine {
             return Some((doubt, None));
         }
         let links = plane.disputed_links(step, &set, blind);
-        let all = [plane.suppose_carriers(&links), plane.suppose_uses(&links), plane.suppose_flushes(&set), plane.suppose_subnets(step, &set)];
-        all.into_iter().filter(|it| !it.reasons.is_empty()).find_map(|it| self.doubt_if(it, step, blind))
+        let all = [
+            plane.suppose_carriers(&links),
+            plane.suppose_uses(&links),
+            plane.suppose_flushes(&set),
+            plane.suppose_subnets(step, &set),
+        ];
+        all.into_iter()
+            .filter(|it| !it.reasons.is_empty())
+            .find_map(|it| self.doubt_if(it, step, blind))
     }
 
     fn doubt_if(&mut self, supposed: Supposition, step: &Step, blind: &Blind) -> Further {
@@ -110,7 +118,9 @@ impl Plane {
 
     /// The links that the step leaves with one end reported as down and the other as up, in that order.
     fn disputed_links(&self, step: &Step, set: &[(End, bool)], blind: &Blind) -> Vec<[End; 2]> {
-        let is_left = |(switch, port): &End| !blind.has(*switch) && !writes(step, *switch, Written::Port(port));
+        let is_left = |(switch, port): &End| {
+            !blind.has(*switch) && !writes(step, *switch, Written::Port(port))
+        };
         let standing = self.outdated.disputed_ports().filter_map(|down| {
             let up = self.far_end(&down).filter(is_left)?;
             Some([down, up])
@@ -130,8 +140,14 @@ impl Plane {
             let premises = self.outdated.premises(*switch);
             if premises.dumped_state(port) == Some(PortState::NoCarrier) && !port.contains(TO) {
                 let ports = premises.with_ports_beneath(port).cloned();
-                add(&mut supposed.before, *switch, ports.map(|port| Op::SetPort { port, up: true }));
-                supposed.reasons.push(format!("{} may only lack a carrier and be up too", self.name_of(down)));
+                add(
+                    &mut supposed.before,
+                    *switch,
+                    ports.map(|port| Op::SetPort { port, up: true }),
+                );
+                supposed
+                    .reasons
+                    .push(format!("{} may only lack a carrier and be up too", self.name_of(down)));
             }
         }
         supposed
@@ -153,7 +169,9 @@ impl Plane {
             // With such a claim, the link would count as one whose ends have both been dumped.
             let followed = Claim::Port { port: down.1.clone(), up: false };
             let all = self.outdated.premises(down.0).by_id().values();
-            let ends = all.filter(|it| it.claim == followed).map(|it| Op::DeletePremise { id: it.id.clone() });
+            let ends = all
+                .filter(|it| it.claim == followed)
+                .map(|it| Op::DeletePremise { id: it.id.clone() });
             add(&mut supposed.before, down.0, ends);
             supposed.reasons.push(why);
         }
@@ -164,9 +182,11 @@ impl Plane {
     fn suppose_flushes(&self, set: &[(End, bool)]) -> Supposition {
         let mut supposed = Supposition::default();
         for (end, _) in set.iter().filter(|it| !it.1) {
-            let is_unclaimed = |it: &&DumpedPort| it.state != PortState::Up && it.routing != Routing::Flows;
+            let is_unclaimed =
+                |it: &&DumpedPort| it.state != PortState::Up && it.routing != Routing::Flows;
             if let Some(dumped) = self.dumped(end).filter(is_unclaimed) {
-                let premise = Premise::of_dumped(DumpedPort { state: PortState::Up, ..dumped.clone() });
+                let premise =
+                    Premise::of_dumped(DumpedPort { state: PortState::Up, ..dumped.clone() });
                 add(&mut supposed.beside, end.0, [Op::SetPremise(premise.into())]);
                 supposed.reasons.push(format!("{} may have routes to lose", self.name_of(end)));
             }
@@ -177,17 +197,28 @@ impl Plane {
     /// An edge port that was dumped as down may have lacked the routes for its subnets, which come back with it.
     fn suppose_subnets(&self, step: &Step, set: &[(End, bool)]) -> Supposition {
         let mut supposed = Supposition::default();
-        for (end @ (switch, port), _) in set.iter().filter(|it| it.1 && self.far_end(&it.0).is_none()) {
-            let (was_down, all) = (self.outdated.premises(*switch).was_dumped_down(port), self.outdated.interfaces(*switch));
+        for (end @ (switch, port), _) in
+            set.iter().filter(|it| it.1 && self.far_end(&it.0).is_none())
+        {
+            let (was_down, all) = (
+                self.outdated.premises(*switch).was_dumped_down(port),
+                self.outdated.interfaces(*switch),
+            );
             let Some(own) = all.iter().find(|it| was_down && it.name == *port) else { continue };
             let Some(vrf) = self.network().vrf_id(&own.vrf) else { continue };
             let is_routed = |ip| !matches!(ip, IpAddr::V6(it) if it.is_unicast_link_local());
             for dst in own.addresses.iter().filter(|it| is_routed(it.ip)).map(|it| it.subnet()) {
-                let op = Op::SetRoute { vrf, dst, action: Action::Ports([port].into_iter().collect()) };
+                let op =
+                    Op::SetRoute { vrf, dst, action: Action::Ports([port].into_iter().collect()) };
                 let is_missing = self.restoring(*switch, &op) == [Op::DeleteRoute { vrf, dst }];
-                if is_missing && dst.length() < dst.family().width() && !writes(step, *switch, Written::Route(vrf, dst)) {
+                if is_missing
+                    && dst.length() < dst.family().width()
+                    && !writes(step, *switch, Written::Route(vrf, dst))
+                {
                     add(&mut supposed.beside, *switch, [op]);
-                    supposed.reasons.push(format!("{} brings back its route for {dst}", self.name_of(end)));
+                    supposed
+                        .reasons
+                        .push(format!("{} brings back its route for {dst}", self.name_of(end)));
                 }
             }
         }
@@ -196,9 +227,15 @@ impl Plane {
 
     /// A port shows by its state that it has lost its static routes, until it is opened. One that was
     /// dumped with no carrier can't show that once it is shut.
-    fn doubt_static_routes(&self, step: &Step, (end @ (switch, port), up): &(End, bool)) -> Option<Judgement> {
+    fn doubt_static_routes(
+        &self,
+        step: &Step,
+        (end @ (switch, port), up): &(End, bool),
+    ) -> Option<Judgement> {
         let premises = self.outdated.premises(*switch);
-        let is_static = premises.static_routes(port).filter(|_| *up != (premises.dumped_state(port) == Some(PortState::NoCarrier)))?;
+        let is_static = premises
+            .static_routes(port)
+            .filter(|_| *up != (premises.dumped_state(port) == Some(PortState::NoCarrier)))?;
         let (own, interfaces) = (self.tables.switch(*switch), self.outdated.interfaces(*switch));
         let subnets = Vec::<Prefix>::from_iter(subnets_of(&interfaces, port));
         let gone = self.tables.routes_of(*switch).into_iter().filter_map(|(layer, action)| {

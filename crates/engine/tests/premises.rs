@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use hopcheck_engine::Engine;
-use hopcheck_model::{DumpedPort, PortState};
 use hopcheck_model::{
     Action, Change, Claim, Edit, Family, Filter, Interface, KeyRange, Leads, Match, Network, Op,
     Outcome, PortSet, Prefix, Premise, Role, Scope, Seq, Stage, Step, Subject, SwitchId, Tables,
     Target, Targets, VrfId,
 };
+use hopcheck_model::{DumpedPort, PortState};
 
 /// Draws a number below this one.
 type Below<'a> = &'a mut dyn FnMut(u64) -> u64;
@@ -239,7 +239,9 @@ fn any_op_beside_a_flush(below: Below) -> Op {
 
 /// Takes the shut port's routes away, and looks whether another forwards in the place of one.
 fn falls_back(tables: &Tables, scope: &Scope) -> bool {
-    let was_up = |it: &Arc<Premise>| matches!(it.claim, Claim::Dumped(DumpedPort { state: PortState::Up, .. }));
+    let was_up = |it: &Arc<Premise>| {
+        matches!(it.claim, Claim::Dumped(DumpedPort { state: PortState::Up, .. }))
+    };
     let (gone, left): (Vec<_>, Vec<_>) = tables.routes.iter().partition(|it| match it.1 {
         Action::Group(id) => tables.groups.get(id) == Some(&ports("a")),
         action => *action == Action::Ports(ports("a")),

@@ -64,8 +64,10 @@ impl Inverse {
         });
         let mut written = HashSet::<_>::from_iter(keys.iter().filter_map(Op::route));
         let by_shut = shut.flat_map(|port| before.static_routes_by(port));
-        let flushed = by_shut.filter(|op| op.route().is_some_and(|it| written.insert(it))).collect();
-        let mut inverse = Self { switch, seq, keys, flushed, first: seq, start, changes, is_whole: false };
+        let flushed =
+            by_shut.filter(|op| op.route().is_some_and(|it| written.insert(it))).collect();
+        let mut inverse =
+            Self { switch, seq, keys, flushed, first: seq, start, changes, is_whole: false };
         inverse.start_at(seq, before);
         inverse
     }
@@ -79,7 +81,9 @@ impl Inverse {
 
     /// Takes every change from the first that counts, in any order. It passes over other switches'.
     pub fn noter(&mut self) -> impl FnMut(&Change) {
-        let keys = HashSet::<_>::from_iter(self.keys.iter().chain(&self.flushed).map(Op::written).chain([None]));
+        let keys = HashSet::<_>::from_iter(
+            self.keys.iter().chain(&self.flushed).map(Op::written).chain([None]),
+        );
         let (switch, changes) = (self.switch, &mut self.changes);
         move |change| {
             if change.switch != switch {

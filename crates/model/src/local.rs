@@ -174,7 +174,8 @@ impl LocalPrefixes {
         key: (VrfId, Prefix),
     ) -> impl Iterator<Item = &(SwitchId, Name)> {
         let all = self.of_links.get(&key).into_iter();
-        all.flat_map(move |it| it.range((switch, Name::default())..)).take_while(move |it| it.0 == switch)
+        all.flat_map(move |it| it.range((switch, Name::default())..))
+            .take_while(move |it| it.0 == switch)
     }
 
     fn review(&mut self, switch: SwitchId) {

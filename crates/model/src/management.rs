@@ -10,8 +10,7 @@ use std::sync::Arc;
 use crate::json::Malformed;
 use crate::typos::exits;
 use crate::{
-    Action, Change, Interface, Name, Network, Op, Port, PortSet, Prefix, Role, Step,
-    SwitchId,
+    Action, Change, Interface, Name, Network, Op, Port, PortSet, Prefix, Role, Step, SwitchId,
 };
 
 /// In a port's name, it comes between an interface and one of several neighbours on its segment.

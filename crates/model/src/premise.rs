@@ -246,7 +246,10 @@ impl Premises {
     fn index_for(&mut self, claim: &Claim) -> Option<&mut ById> {
         match *claim {
             Claim::Routes { vrf, dst, .. } => Some(self.of_routes.entry((vrf, dst)).or_default()),
-            Claim::Port { .. } | Claim::Multipath { .. } | Claim::Dumped(_) | Claim::Carried { .. } => Some(&mut self.of_ports),
+            Claim::Port { .. }
+            | Claim::Multipath { .. }
+            | Claim::Dumped(_)
+            | Claim::Carried { .. } => Some(&mut self.of_ports),
             Claim::Daemon(_) => Some(&mut self.of_daemon),
             Claim::Lowered => Some(&mut self.lowered),
             Claim::Filter(_) => None,

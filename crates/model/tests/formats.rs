@@ -55,7 +55,9 @@ fn parse(line: &str) -> Change {
 #[test]
 fn the_premises_that_release_0_8_0_hid_in_ports_names_are_read_from_files_and_from_disk() {
     let read = |fields: &str| {
-        parse(&with_op(&format!(r#"{{"op": "set_premise", "id": "p", "why": "", {fields}}}"#))).ops[1].clone()
+        parse(&with_op(&format!(r#"{{"op": "set_premise", "id": "p", "why": "", {fields}}}"#))).ops
+            [1]
+        .clone()
     };
     for (port, up, within, now) in [
         ("h1 (flush)", true, None, r#""state": "up", "needs_carrier": [4, 6]"#),
@@ -65,10 +67,20 @@ fn the_premises_that_release_0_8_0_hid_in_ports_names_are_read_from_files_and_fr
     ] {
         let wanted = read(&format!(r#""port": "h1", {now}"#));
         let dst = within.map_or(String::new(), |it| format!(r#", "dst": "{it}""#));
-        assert_eq!(read(&format!(r#""port": "{port}", "up": {up}, "multipath": true{dst}"#)), wanted);
-        let claim = Claim::Multipath { port: port.into(), up, within: within.map(|it| it.parse().unwrap()) };
+        assert_eq!(
+            read(&format!(r#""port": "{port}", "up": {up}, "multipath": true{dst}"#)),
+            wanted
+        );
+        let claim = Claim::Multipath {
+            port: port.into(),
+            up,
+            within: within.map(|it| it.parse().unwrap()),
+        };
         let stored = Op::SetPremise(Premise { id: "p".into(), claim, why: String::new() }.into());
-        assert_eq!(postcard::from_bytes::<Op>(&postcard::to_stdvec(&stored).unwrap()).unwrap(), wanted);
+        assert_eq!(
+            postcard::from_bytes::<Op>(&postcard::to_stdvec(&stored).unwrap()).unwrap(),
+            wanted
+        );
     }
 }
 

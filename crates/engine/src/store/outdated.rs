@@ -70,7 +70,9 @@ impl Outdated {
     }
 
     pub fn disputed_ports(&self) -> impl Iterator<Item = (SwitchId, Name)> {
-        self.disputed.iter().flat_map(|(&switch, own)| own.iter().map(move |it| (switch, it.clone())))
+        self.disputed
+            .iter()
+            .flat_map(|(&switch, own)| own.iter().map(move |it| (switch, it.clone())))
     }
 
     pub fn interfaces(&self, switch: SwitchId) -> Arc<[Interface]> {
@@ -151,7 +153,8 @@ impl Outdated {
         let premises = self.premises.entry(switch).or_default();
         let mut both = premises.by_id().get(id).into_iter().chain(new);
         // Source NAT bears on the denies by hand too.
-        let is_of_a_filter = both.all(|it| it.claim.filter().is_some_and(|it| !it.translates_sources()));
+        let is_of_a_filter =
+            both.all(|it| it.claim.filter().is_some_and(|it| !it.translates_sources()));
         match premises.put(id, new) {
             true if is_of_a_filter => self.refiltered.push((switch, Part::Filter(id.clone()))),
             true => _ = self.renewed.insert(switch),
@@ -221,7 +224,12 @@ impl Plane {
     fn review_exits(&mut self, renewed: &BTreeSet<SwitchId>) -> Vec<SwitchId> {
         let mut due = std::mem::take(&mut self.outdated.redeclared);
         // A port's state also bears on the links of the ports that it carries.
-        let carrying = self.tables.delta.rewired.iter().filter(|&&it| self.outdated.premises(it).has_carried_ports());
+        let carrying = self
+            .tables
+            .delta
+            .rewired
+            .iter()
+            .filter(|&&it| self.outdated.premises(it).has_carried_ports());
         due.extend(carrying.flat_map(|&it| self.view(Side::After).far_ends(it)));
         due.extend(&self.tables.delta.rewired);
         due.extend(renewed.iter().flat_map(|&it| self.view(Side::After).far_ends(it).chain([it])));

@@ -111,7 +111,8 @@ fn a_shut_is_in_doubt_under_a_multipath_route_that_was_written_by_hand() {
 
 #[test]
 fn so_it_is_beside_a_daemons_routes_by_the_same_ports() {
-    let own = |dst| format!("{dst} proto bgp nexthop via 10.4.0.9 dev wan nexthop via 10.2.0.2 dev up\n");
+    let own =
+        |dst| format!("{dst} proto bgp nexthop via 10.4.0.9 dev wan nexthop via 10.2.0.2 dev up\n");
     let routes = String::from_iter(["10.9.0.0/24", "10.9.1.0/24", "10.9.2.0/24"].map(own));
     let dumped = edited(&[WAN, ["a/routes.txt", "10.9.0.0/16", &(routes + "10.8.0.0/16")]], &[]);
     let by_hand = ["10.9.3.0/24", "10.9.0.0/23", "10.9.1.0/25"].map(|it| via(it, &["up", "wan"]));

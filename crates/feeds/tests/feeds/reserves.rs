@@ -149,7 +149,8 @@ fn so_do_those_of_the_far_end_if_it_ignores_routes_with_no_carrier() {
 #[test]
 fn or_has_them_from_a_daemon_or_by_a_next_hop_object() {
     for origin in ["proto bgp", "nhid 7"] {
-        let routes = format!("default via 10.4.0.9 dev wan\n10.2.0.0/30 dev up\n10.9.0.0/16 {origin}");
+        let routes =
+            format!("default via 10.4.0.9 dev wan\n10.2.0.0/30 dev up\n10.9.0.0/16 {origin}");
         edited(&[WAN, ["a/routes.txt", "10.9.0.0/16", &routes]], &[])
             .after_on("b", &port("up", false))
             .expect(&[(ACROSS, "unknown"), ("a 10.2.0.2", "no_live_port a")]);
@@ -168,14 +169,17 @@ fn a_link_is_in_doubt_while_an_end_that_may_only_lack_a_carrier_waits_for_an_ope
     half_open().expect(&[(ACROSS, "unknown")]);
     half_open().after_on("a", &port("up", true)).expect(&[(ACROSS, "delivered b:lan")]);
     waiting().after_on("a", &port("up", true)).expect(&[(ACROSS, "no_live_port a")]);
-    dumped("up: <BROADCAST>").after_on("b", &port("up", true)).expect(&[(ACROSS, "no_live_port a")]);
+    dumped("up: <BROADCAST>")
+        .after_on("b", &port("up", true))
+        .expect(&[(ACROSS, "no_live_port a")]);
 }
 
 #[test]
 fn so_is_a_subinterface_once_its_parent_is_opened() {
     let interfaces =
         "1: p: <BROADCAST>\n inet 10.0.0.1/24\n2: p.7@p: <NO-CARRIER,UP>\n inet 10.7.0.1/24";
-    let files = [("a/interfaces.txt", interfaces), ("a/routes.txt", "10.7.0.0/24 dev p.7 linkdown")];
+    let files =
+        [("a/interfaces.txt", interfaces), ("a/routes.txt", "10.7.0.0/24 dev p.7 linkdown")];
     let opened = || Model::new(Format::Linux, &files).after_on("a", &port("p", true));
     opened().expect(&[("a 10.7.0.9", "unknown")]);
     opened().after_on("a", &port("p.7", true)).expect(&[("a 10.7.0.9", "delivered a:p.7")]);

@@ -261,7 +261,8 @@ fn management_ports_alter_no_draft_but_for_its_entries() {
     let drafted = |is_managed: bool| {
         let dir = tempfile::tempdir().unwrap();
         let leaf = |n| {
-            let routes = format!("10.1.{n}.0/24 dev swp9\n10.1.{}.0/24 via 10.0.{n}.0 dev swp1", 3 - n);
+            let routes =
+                format!("10.1.{n}.0/24 dev swp9\n10.1.{}.0/24 via 10.0.{n}.0 dev swp1", 3 - n);
             (vec![("swp1", format!("10.0.{n}.1/31")), ("swp9", format!("10.1.{n}.1/24"))], routes)
         };
         let spine = (
@@ -275,15 +276,21 @@ fn management_ports_alter_no_draft_but_for_its_entries() {
                 ports.push(("eth0", format!("192.168.9.{n}/24")));
                 routes += "\n192.168.9.0/24 dev eth0";
             }
-            let port = |((name, ip), index)| format!("{index}: {name}: <UP,LOWER_UP>\n inet {ip}\n");
+            let port =
+                |((name, ip), index)| format!("{index}: {name}: <UP,LOWER_UP>\n inet {ip}\n");
             let own = dir.path().join("dumps").join(name);
             fs::create_dir_all(&own).unwrap();
-            fs::write(own.join("interfaces.txt"), String::from_iter(ports.into_iter().zip(2..).map(port))).unwrap();
+            fs::write(
+                own.join("interfaces.txt"),
+                String::from_iter(ports.into_iter().zip(2..).map(port)),
+            )
+            .unwrap();
             fs::write(own.join("routes.txt"), routes).unwrap();
         }
         Run::new(dir.path(), &["import", "linux", "dumps", "--out", "."], "").exits(0);
         let files = ["--network", "network.json", "--base", "base.jsonl"];
-        let drafts = Run::new(dir.path(), &[&["intents", "suggest"], &files[..]].concat(), "").exits(0);
+        let drafts =
+            Run::new(dir.path(), &[&["intents", "suggest"], &files[..]].concat(), "").exits(0);
         fs::write(dir.path().join("drafts.jsonl"), &drafts.stdout).unwrap();
         let deny = json!({"op": "set_route", "dst": "10.1.2.0/24", "action": "deny"});
         let check = [&["check", "--intents", "drafts.jsonl", "-"], &files[..]].concat();

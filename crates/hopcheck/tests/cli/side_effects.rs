@@ -126,12 +126,15 @@ fn and_moves_no_traffic_onto_a_choice_that_may_still_use_that_link() {
     let spread = "10.1.2.0/24 proto bgp nexthop via 10.2.1.2 dev p nexthop via 10.2.2.2 dev q";
     let dir = import(&[(UP, spread), (UP, "")]);
     let cluster = loaded(&dir);
-    let dumped = json!({"op": "set_premise", "id": "flush q", "port": "q", "state": "shut", "why": ""});
-    let report = json!({"switch": "r2", "ops": [set_q(false), dumped], "expect": [{"kind": "black_hole"}]});
+    let dumped =
+        json!({"op": "set_premise", "id": "flush q", "port": "q", "state": "shut", "why": ""});
+    let report =
+        json!({"switch": "r2", "ops": [set_q(false), dumped], "expect": [{"kind": "black_hole"}]});
     cluster.run("submit", &["--if-safe", "-"], &report.to_string()).exits(0);
     let onto = json!({"op": "delete_route", "dst": "10.1.2.0/25"});
     cluster.submit(&change("r1", 1, &[route("10.1.2.0/25", &["p"])])).exits(0);
-    let said = cluster.run("submit", &["--dry-run", "-"], &change("r1", 2, &[onto])).exits(3).stdout;
+    let said =
+        cluster.run("submit", &["--dry-run", "-"], &change("r1", 2, &[onto])).exits(3).stdout;
     assert!(said.contains("r1 q may still take its share"), "{said}");
 }
 
@@ -140,12 +143,23 @@ fn an_edge_ports_opening_is_judged_with_the_subnet_that_comes_back() {
     let dir = import(&[("BROADCAST", "")]);
     let check = |intent: Value| {
         std::fs::write(dir.path().join("intents.jsonl"), intent.to_string()).unwrap();
-        let args = ["check", "--network", "network.json", "--base", "base.jsonl", "--intents", "intents.jsonl", "-"];
+        let args = [
+            "check",
+            "--network",
+            "network.json",
+            "--base",
+            "base.jsonl",
+            "--intents",
+            "intents.jsonl",
+            "-",
+        ];
         Run::new(dir.path(), &args, &change("r1", 1, &[set_q(true)]))
     };
     let apart = |dst| json!({"id": "apart", "must": "not_reach", "match": {"dst": dst}});
     check(apart("10.7.0.9")).exits(0);
-    assert!(check(apart("10.2.2.9")).exits(3).stdout.contains("brings back its route for 10.2.2.0/24"));
+    assert!(
+        check(apart("10.2.2.9")).exits(3).stdout.contains("brings back its route for 10.2.2.0/24")
+    );
 }
 
 #[test]
@@ -215,7 +229,10 @@ fn an_out_deny_by_source_is_in_doubt_behind_source_nat() {
             let said = run.exits(if is_in_doubt { 3 } else { 0 }).stdout;
             assert_eq!(said.contains("would see the source"), is_in_doubt, "{said}");
         }
-        let trace = ["--from", "r1", "--port", "lan", "--src", "10.1.1.9", "--dst", "10.1.2.9", "--proto", "6"];
+        let trace = [
+            "--from", "r1", "--port", "lan", "--src", "10.1.1.9", "--dst", "10.1.2.9", "--proto",
+            "6",
+        ];
         let said = cluster.run("trace", &trace, "");
         assert_eq!((said.stdout + &said.stderr).contains("would see the source"), is_in_doubt);
     }
@@ -226,7 +243,8 @@ fn the_inverse_of_a_shut_sets_the_static_routes_that_linux_has_flushed() {
     let routes = "10.1.2.0/24 via 10.2.2.2 dev q\n10.1.3.0/24 via 10.2.1.2 dev p";
     for more in ["", "\n10.1.4.0/24 via 10.2.2.2 dev q proto bgp"] {
         let cluster = loaded(&import(&[(UP, &format!("{routes}{more}")), (UP, "")]));
-        let shut = json!({"switch": "r1", "ops": [set_q(false)], "expect": [{"kind": "black_hole"}]});
+        let shut =
+            json!({"switch": "r1", "ops": [set_q(false)], "expect": [{"kind": "black_hole"}]});
         cluster.run("submit", &["--if-safe", "-"], &shut.to_string()).exits(0);
         cluster.run("confirm", &["r1", "1"], "").exits(0);
         cluster.run("undo", &["r1", "1"], "");

@@ -217,7 +217,11 @@ fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Resu
             map.serialize_entry("port", port)?;
             map.serialize_entry("state", state)?;
             let versions = needs_carrier.iter().map(|&it| if it == Family::V4 { 4 } else { 6 });
-            optional(map, "needs_carrier", Some(Vec::<u8>::from_iter(versions)).filter(|it| !it.is_empty()))?;
+            optional(
+                map,
+                "needs_carrier",
+                Some(Vec::<u8>::from_iter(versions)).filter(|it| !it.is_empty()),
+            )?;
             optional(map, "routing", Some(routing).filter(|&&it| it != Routing::Configured))
         }
         Claim::Carried { port, by } => {

@@ -46,7 +46,8 @@ impl Premises {
                 self.of_ports.values().any(|it| matches!(it.claim, Claim::Multipath { .. }))
             }
         };
-        is_linux.then_some(|key, ports: &PortSet| !self.daemon_routes().any(|it| it.has(key, ports)))
+        is_linux
+            .then_some(|key, ports: &PortSet| !self.daemon_routes().any(|it| it.has(key, ports)))
     }
 }
 
@@ -66,12 +67,17 @@ impl Tables {
             all.insert((VrfId(0), PortSet::default()), BTreeMap::new());
         }
         for ((vrf, ports), by_length) in all {
-            let each = by_length.iter().flat_map(|(&length, own)| own.iter().map(move |&it| (it, length)));
+            let each =
+                by_length.iter().flat_map(|(&length, own)| own.iter().map(move |&it| (it, length)));
             let mut prefixes = Vec::from_iter(each);
             prefixes.sort_unstable();
             let none = prefixes.is_empty().then_some(&[][..]);
             for (part, number) in prefixes.chunks(limits::ENTRIES).chain(none).zip(1..) {
-                let id = format!("daemon's routes in {} by {:016x} ({number})", vrf_name(vrf), digest(&ports));
+                let id = format!(
+                    "daemon's routes in {} by {:016x} ({number})",
+                    vrf_name(vrf),
+                    digest(&ports)
+                );
                 let routes = DaemonRoutes { vrf, ports: ports.clone(), prefixes: part.into() };
                 let why = "its other routes are static".into();
                 let premise = Premise { id: id.into(), claim: Claim::Daemon(routes), why };

@@ -14,7 +14,8 @@ use crate::{Family, SwitchId, Target, Unmodelled, VrfId, management_reaches, sub
 
 const MAY_BE_UP: &str = "it may be up, since a port that it waited for has been opened; \
     set all those ports up in one step, at both ends of a link";
-const STATIC: &str = "Linux goes on using this port in a static multipath route while it has no carrier";
+const STATIC: &str =
+    "Linux goes on using this port in a static multipath route while it has no carrier";
 
 /// One switch's.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -72,7 +73,8 @@ impl DoubtedExits {
             _ => false,
         };
         let carrierless = Vec::from_iter(premises.of_ports.values().filter(lacks_carrier).cloned());
-        let mut exits = Self { carrierless, flushed: Flushed::of(at, interfaces, &of), ..Self::default() };
+        let mut exits =
+            Self { carrierless, flushed: Flushed::of(at, interfaces, &of), ..Self::default() };
         for own @ DumpedPort { port, state, .. } in premises.dumped_ports() {
             let is_linked = far_end(at, port).is_some();
             if may_be_up(at, port, &of) {
@@ -89,7 +91,8 @@ impl DoubtedExits {
             }
         }
         let uses_one = |it: &&DaemonRoutes| {
-            it.ports.len() > 1 && exits.carrierless_for_static.iter().any(|own| it.ports.contains(&own.0))
+            it.ports.len() > 1
+                && exits.carrierless_for_static.iter().any(|own| it.ports.contains(&own.0))
         };
         exits.daemon_routes = premises.daemon_routes().filter(uses_one).cloned().collect();
         if !exits.carrierless.is_empty() || !exits.carrierless_for_static.is_empty() {
@@ -110,7 +113,11 @@ impl DoubtedExits {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.carrierless.is_empty() && self.carrierless_for_static.is_empty() && self.vrfs.is_empty() && self.flushed.is_empty() && self.maybe_up.is_empty()
+        self.carrierless.is_empty()
+            && self.carrierless_for_static.is_empty()
+            && self.vrfs.is_empty()
+            && self.flushed.is_empty()
+            && self.maybe_up.is_empty()
     }
 
     pub fn has_flushed_any(&self) -> bool {
@@ -131,11 +138,13 @@ impl DoubtedExits {
         routes: impl Fn(Prefix) -> Option<Action>,
     ) -> Option<Unmodelled> {
         let (id, why) = if self.has_flushed(key, action, groups) {
-            let falls_back = self.flushed.falls_back(key, groups, routes).then(|| Flushed::doubt(dst));
+            let falls_back =
+                self.flushed.falls_back(key, groups, routes).then(|| Flushed::doubt(dst));
             falls_back.or_else(|| self.doubt_opened(dst, ports_of(action, groups)?))?
         } else {
             let exits = ports_of(action, groups)?;
-            self.doubt(Target { vrf: Some(vrf), dst }, exits).or_else(|| self.doubt_static(key, exits))?
+            self.doubt(Target { vrf: Some(vrf), dst }, exits)
+                .or_else(|| self.doubt_static(key, exits))?
         };
         let hook = Some(Hook::Route { length: dst.length() });
         Some(Unmodelled { id, matching: Match::route(vrf, dst), hook, why })

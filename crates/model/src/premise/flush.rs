@@ -5,7 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Claim, Groups, Leads, PortState, Ports, Routing, Subject, far_end, ports_of};
-use crate::{Action, Family, Interface, Name, Network, PortSet, Prefix, SwitchId, VrfId, subnets_of};
+use crate::{
+    Action, Family, Interface, Name, Network, PortSet, Prefix, SwitchId, VrfId, subnets_of,
+};
 
 const WHY: &str = "a shut port's routes go with it, and others take their packets; \
     delete those routes in the same change";
@@ -46,7 +48,8 @@ impl Flushed {
                 // Linux has no route by such a port, so any is by hand.
                 true if own.routing != Routing::Configured && far_end(at, &own.port).is_some() => {
                     let is_shut = own.state == PortState::Shut;
-                    let families = if is_shut { Family::ALL.into() } else { own.needs_carrier.clone() };
+                    let families =
+                        if is_shut { Family::ALL.into() } else { own.needs_carrier.clone() };
                     Lost { families, all_but: None }
                 }
                 false if far_end(at, &own.port).is_some_and(is_cut_by_hand) => {

@@ -51,7 +51,9 @@ impl Filter {
         all: impl Iterator<Item = &'a Name>,
     ) -> impl Iterator<Item = &'a Name> {
         let own = self.ports.clone().filter(|_| !self.may_be_a_piece()).unwrap_or_default();
-        all.filter(move |it| it.split_once(TO).is_some_and(|it| own.contains(it.0)) && !own.contains(it))
+        all.filter(move |it| {
+            it.split_once(TO).is_some_and(|it| own.contains(it.0)) && !own.contains(it)
+        })
     }
 
     pub fn translates_sources(&self) -> bool {
@@ -60,7 +62,8 @@ impl Filter {
 
     /// Whether a deny on top sees another source as an `out` filter than it does ahead of this one.
     fn differs_behind(&self, nat: &Filter) -> bool {
-        let (Some(rewrite), Match { src, sport, dst, .. }) = (nat.action.rewrite(), self.matching) else {
+        let (Some(rewrite), Match { src, sport, dst, .. }) = (nat.action.rewrite(), self.matching)
+        else {
             return false;
         };
         let tells_apart = src.is_some() && rewrite.set.src.is_some()
@@ -84,7 +87,12 @@ impl Premises {
     fn beyond(&self, filter: &Filter) -> Vec<Unmodelled> {
         let rule = |what: String, matching, ports, why: &str| {
             let hook = Some(Hook::Filter { stage: filter.stage, priority: i64::MAX, ports });
-            Unmodelled { id: format!("filter {}, {what}", filter.id).into(), matching, hook, why: why.into() }
+            Unmodelled {
+                id: format!("filter {}, {what}", filter.id).into(),
+                matching,
+                hook,
+                why: why.into(),
+            }
         };
         let parts = filter.missed_parts(self.carried_ports().map(|it| it.0));
         let mut rules = Vec::from_iter(BTreeSet::from_iter(parts).into_iter().map(|part| {

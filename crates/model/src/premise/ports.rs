@@ -125,7 +125,9 @@ pub(super) fn may_be_up<'a>(
     of: impl Fn(SwitchId) -> Ports<'a>,
 ) -> bool {
     let near = of(switch);
-    let is_down = |port| near.0.contains(port) || far_end(at, port).is_some_and(|it| of(it.0).0.contains(it.1));
+    let is_down = |port| {
+        near.0.contains(port) || far_end(at, port).is_some_and(|it| of(it.0).0.contains(it.1))
+    };
     if !is_down(port) {
         return false;
     }

@@ -250,19 +250,32 @@ impl Lab {
 
     /// Waits until both ends have seen that a link is up, or that it isn't.
     pub fn await_link(&self, link: &str, is_up: bool) {
-        let (test, shown) = (if is_up { "until" } else { "while" }, format!("ip link show dev {link}"));
+        let (test, shown) =
+            (if is_up { "until" } else { "while" }, format!("ip link show dev {link}"));
         for router in &self.routers {
             router.sh(&format!("{test} {shown} | grep -q 'state UP'; do sleep 0.01; done"));
         }
     }
 
     /// Sends a random packet for each id, and holds its end against the model's.
-    pub fn probe(&self, draw: &mut Draw, model: &Model, ids: Range<u32>, tally: &mut Tally) -> Result<(), String> {
+    pub fn probe(
+        &self,
+        draw: &mut Draw,
+        model: &Model,
+        ids: Range<u32>,
+        tally: &mut Tally,
+    ) -> Result<(), String> {
         self.probe_some(draw, model, (ids, true), tally)
     }
 
     /// The same, with none to or from the routers themselves.
-    pub fn probe_forwarding(&self, draw: &mut Draw, model: &Model, ids: Range<u32>, tally: &mut Tally) -> Result<(), String> {
+    pub fn probe_forwarding(
+        &self,
+        draw: &mut Draw,
+        model: &Model,
+        ids: Range<u32>,
+        tally: &mut Tally,
+    ) -> Result<(), String> {
         self.probe_some(draw, model, (ids, false), tally)
     }
 

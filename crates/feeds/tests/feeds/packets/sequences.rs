@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_engine::{Blind, Engine};
 use hopcheck_feeds::Format;
-use hopcheck_model::{Action, Change, Expect, Family, Inverse, Kind, Match, Op, Prefix, Scope, Seq};
+use hopcheck_model::{
+    Action, Change, Expect, Family, Inverse, Kind, Match, Op, Prefix, Scope, Seq,
+};
 use hopcheck_model::{Step, SwitchId, VrfId};
 use hopcheck_needs::needs;
 
@@ -33,7 +35,11 @@ struct Routers {
 
 fn any_route(draw: &mut Draw) -> (Prefix, Ports) {
     let is_v6 = draw.chance(0.4);
-    let dst = if draw.chance(0.2) { ["0.0.0.0/0", "::/0"][usize::from(is_v6)].into() } else { draw.prefix(is_v6) };
+    let dst = if draw.chance(0.2) {
+        ["0.0.0.0/0", "::/0"][usize::from(is_v6)].into()
+    } else {
+        draw.prefix(is_v6)
+    };
     let all = ["e0", "e1", "e0", "l0", "l1", "l1", "l0 l1", "e0 l1"];
     (dst.parse().unwrap(), draw.one_of(&all).split(' ').collect())
 }
@@ -55,7 +61,8 @@ impl Routers {
     fn route(&mut self, router: usize, dst: Prefix, ports: &[&str], protocol: &str) {
         let is_v6 = dst.family() == Family::V6;
         let hop = |it: &&str| format!(" nexthop via {} dev {it}", addresses(router, it, is_v6).2);
-        let (ip, hops) = (if is_v6 { "ip -6" } else { "ip -4" }, String::from_iter(ports.iter().map(hop)));
+        let (ip, hops) =
+            (if is_v6 { "ip -6" } else { "ip -4" }, String::from_iter(ports.iter().map(hop)));
         let add = format!("{ip} route add {dst} proto {protocol}{hops}");
         let lines = [format!("{ip} route flush exact {dst}"), add];
         self.lab.install(router, &lines[..1 + usize::from(!ports.is_empty())]);
@@ -63,7 +70,8 @@ impl Routers {
 
     fn set_port(&mut self, router: usize, port: &'static str, up: bool) {
         _ = if up { self.shut.remove(&(router, port)) } else { self.shut.insert((router, port)) };
-        self.lab.install(router, &[format!("ip link set {port} {}", if up { "up" } else { "down" })]);
+        self.lab
+            .install(router, &[format!("ip link set {port} {}", if up { "up" } else { "down" })]);
         self.lab.await_link(port, self.is_up(port));
         for ((router, dst), (mut ports, is_kept)) in self.daemon.clone() {
             if is_kept && ports.contains(&port) {
@@ -79,7 +87,8 @@ impl Routers {
             let Op::SetRoute { action: Action::Ports(ports), .. } = op else { return true };
             ports.iter().all(|port| {
                 let sets = |up| step.ops().any(|it| it == (switch, &set_port(port, up)));
-                let is_open = sets(true) || !sets(false) && !self.shut.iter().any(|it| *it == (switch.index(), port));
+                let is_open = sets(true)
+                    || !sets(false) && !self.shut.iter().any(|it| *it == (switch.index(), port));
                 is_open && PORTS.contains(&port)
             })
         })
@@ -96,14 +105,17 @@ impl Routers {
             // A link's own subnets come and go with it.
             let Some((_, dst)) = op.route().filter(|it| !is_a_links(it.1)) else { continue };
             let mut ports = match op {
-                Op::SetRoute { action: Action::Ports(all), .. } => Vec::from_iter(all.iter().map(name)),
+                Op::SetRoute { action: Action::Ports(all), .. } => {
+                    Vec::from_iter(all.iter().map(name))
+                }
                 _ => Vec::new(),
             };
             // A route that is put back as it was dumped is the daemon's again.
-            let is_the_daemons = self.daemon.get_mut(&(router, dst)).is_some_and(|(dumped, is_kept)| {
-                *is_kept = *dumped == ports;
-                *is_kept
-            });
+            let is_the_daemons =
+                self.daemon.get_mut(&(router, dst)).is_some_and(|(dumped, is_kept)| {
+                    *is_kept = *dumped == ports;
+                    *is_kept
+                });
             ports.retain(|it| !is_the_daemons || self.is_up(it));
             self.route(router, dst, &ports, if is_the_daemons { "bgp" } else { "static" });
         }
@@ -150,8 +162,14 @@ fn port_change(draw: &mut Draw, model: &Model, router: usize, port: &str, up: bo
     let own = Action::Ports([port].into_iter().collect());
     let routes = model.import.base[&SwitchId(router as _)].routes.iter();
     let has_routes = draw.chance(0.5);
-    for (&(vrf, dst), _) in routes.filter(|it| has_routes && *it.1 == own && !(up && is_a_links(it.0.1))) {
-        ops.push(if up && draw.chance(0.7) { set_route(dst, &[port]) } else { Op::DeleteRoute { vrf, dst } });
+    for (&(vrf, dst), _) in
+        routes.filter(|it| has_routes && *it.1 == own && !(up && is_a_links(it.0.1)))
+    {
+        ops.push(if up && draw.chance(0.7) {
+            set_route(dst, &[port])
+        } else {
+            Op::DeleteRoute { vrf, dst }
+        });
     }
     change(router, ops)
 }
@@ -165,7 +183,9 @@ fn any_step(draw: &mut Draw, model: &Model, routers: &Routers) -> Step {
             let up = routers.shut.contains(&(router, port));
             vec![port_change(draw, model, router, port, up)]
         }
-        _ => Vec::from_iter((0..2).map(|it| port_change(draw, model, it, port, !routers.is_up(port)))),
+        _ => Vec::from_iter(
+            (0..2).map(|it| port_change(draw, model, it, port, !routers.is_up(port))),
+        ),
     };
     Step { changes: changes.into(), ..Step::default() }
 }
@@ -188,7 +208,9 @@ fn try_seed(seed: u64, tally: &mut Tally, counts: &mut BTreeMap<&str, usize>) {
         let undo_of_last = undo.take().filter(|_| draw.chance(0.3));
         let is_an_undo = undo_of_last.is_some();
         let step = undo_of_last.unwrap_or_else(|| any_step(draw, &model, &routers));
-        if !routers.can_install(&step) || !is_an_undo && engine.doubt_by_hand(&step, &Blind::default()).is_some() {
+        if !routers.can_install(&step)
+            || !is_an_undo && engine.doubt_by_hand(&step, &Blind::default()).is_some()
+        {
             *counts.entry("turned down").or_default() += 1;
             continue;
         }
@@ -219,15 +241,25 @@ fn try_seed(seed: u64, tally: &mut Tally, counts: &mut BTreeMap<&str, usize>) {
             inverse.into_change(Seq(2), |_| true).0
         };
         let changes = step.changes.iter().map(inverse_of).collect();
-        undo = step.ops().all(is_real).then_some(Step { changes, ..Step::default() }).filter(|_| !is_an_undo);
-        routers.lab.installed += &format!("# recorded, as one of the {sort}: {:?}\n", Vec::from_iter(step.ops()));
+        undo = step
+            .ops()
+            .all(is_real)
+            .then_some(Step { changes, ..Step::default() })
+            .filter(|_| !is_an_undo);
+        routers.lab.installed +=
+            &format!("# recorded, as one of the {sort}: {:?}\n", Vec::from_iter(step.ops()));
         routers.install(&step);
         for change in &step.changes {
             model = model.after_on(ROUTERS[change.switch.index()], &change.ops);
         }
         let story = &routers.lab.installed;
-        assert_eq!(engine.unmodelled_switches(), model.oracle.unmodelled_switches(), "{story}seed {seed}");
-        let sent = routers.lab.probe_forwarding(draw, &model, round * PROBES..(round + 1) * PROBES, tally);
+        assert_eq!(
+            engine.unmodelled_switches(),
+            model.oracle.unmodelled_switches(),
+            "{story}seed {seed}"
+        );
+        let sent =
+            routers.lab.probe_forwarding(draw, &model, round * PROBES..(round + 1) * PROBES, tally);
         sent.unwrap_or_else(|it| panic!("{story}seed {seed}: {it}"));
     }
 }

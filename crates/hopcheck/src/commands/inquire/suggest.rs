@@ -6,8 +6,8 @@ use crate::output::{Printer, progress};
 use hopcheck_engine::{Audit, Engine};
 use hopcheck_model::json::{self, Json};
 use hopcheck_model::{
-    Action, Family, Intent, Interface, Interval, Judgement, Match, Must, Name, Network, Op, Place, Port,
-    PortSet, Prefix, Role, Scope, Step, SwitchId, Tables, VrfId,
+    Action, Family, Intent, Interface, Interval, Judgement, Match, Must, Name, Network, Op, Place,
+    Port, PortSet, Prefix, Role, Scope, Step, SwitchId, Tables, VrfId,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -128,27 +128,36 @@ impl Surveyed {
         let mut is_clear = BTreeMap::new();
         // The first that takes in no management port.
         let mut broadest = |choices: &[(&str, Option<&str>)]| {
-            let mut all = choices.iter().map(|&(switch, port)| (Name::from(switch), port.map(Name::from)));
+            let mut all =
+                choices.iter().map(|&(switch, port)| (Name::from(switch), port.map(Name::from)));
             all.find(|it| {
                 *is_clear.entry(it.clone()).or_insert_with(|| {
                     let place = Place { switch: it.0.clone(), port: it.1.clone() };
-                    !managed.iter().any(|(switch, own)| own.iter().any(|it| place.holds(switch, Some(it))))
+                    !managed
+                        .iter()
+                        .any(|(switch, own)| own.iter().any(|it| place.holds(switch, Some(it))))
                 })
             })
         };
-        let alike = |name: &str| format!("{}*", name.trim_end_matches(|it: char| it.is_ascii_digit()));
+        let alike =
+            |name: &str| format!("{}*", name.trim_end_matches(|it: char| it.is_ascii_digit()));
         let mut places = BTreeSet::new();
         for (_, switch) in network.switches().take_while(|_| !managed.is_empty()) {
             let name = switch.name.as_str();
             if managed.contains_key(name) || switch.transit {
                 for port in switch.edge_ports().map(Name::as_str) {
-                    places.extend(broadest(&[("*", Some(&alike(port))), ("*", Some(port)), (name, Some(port))]));
+                    places.extend(broadest(&[
+                        ("*", Some(&alike(port))),
+                        ("*", Some(port)),
+                        (name, Some(port)),
+                    ]));
                 }
             } else {
                 places.extend(broadest(&[(&alike(name), None), (name, None)]));
             }
         }
-        let places = Vec::from_iter(places.into_iter().map(|(switch, port)| Place { switch, port }));
+        let places =
+            Vec::from_iter(places.into_iter().map(|(switch, port)| Place { switch, port }));
         (!places.is_empty()).then_some(places)
     }
 

@@ -515,8 +515,7 @@ fn an_opening_is_judged_with_the_far_end_that_only_lacks_a_carrier() {
     let until_judged = |flag, code| {
         eventually(&format!("the opening exits with {code}"), || {
             let said = pair.cluster.run("submit", &[flag, "-"], &opening.to_string());
-            (said.code == code && said.stdout.contains("at both ends") == (code == 3))
-                .then_some(())
+            (said.code == code && said.stdout.contains("at both ends") == (code == 3)).then_some(())
         })
     };
     pair.sh("r2", "ip route add 10.7.0.0/24 via 10.2.2.1");
