@@ -19,6 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import grpc
+
 import hopcheck
 
 PREFACE = b"\x01hopcheck 1"
@@ -83,7 +84,8 @@ def measure(program, server):
     def fetch(path, body=None):
         web.request("POST" if body else "GET", path, body)
         response = web.getresponse()
-        assert response.read() and response.status == 200
+        assert response.read()
+        assert response.status == 200
 
     def command(*words, text=None):
         words = [program, *words, "--json", "--server", server]

@@ -68,9 +68,14 @@ def eventually(holds: Callable[[], object]) -> None:
 
 
 def free_ports() -> int:
-    """The first of a block, below the ports that the kernel and the Rust tests take."""
+    """The first of a block, below the ports that the kernel and the Rust tests take.
+
+    Workers that run tests side by side draw from different blocks.
+    """
+    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    workers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
     while True:
-        first = random.randrange(18_000, 20_000, PORTS)
+        first = random.choice(range(18_000, 20_000, PORTS)[worker::workers])
         with contextlib.suppress(OSError):
             for port in range(first, first + PORTS):
                 socket.create_server(("127.0.0.1", port)).close()

@@ -16,9 +16,13 @@ from conftest import HOPCHECK, ROOT
 INDEX = ROOT / "journal/finds/open.tsv"
 RUNNER = ROOT.parent / "shared/finds/run"
 
-pytestmark = pytest.mark.skipif(
-    not RUNNER.exists() or os.geteuid() != 0, reason="the scripts need root and the shared folder"
-)
+pytestmark = [
+    pytest.mark.skipif(
+        not RUNNER.exists() or os.geteuid() != 0,
+        reason="the scripts need root and the shared folder",
+    ),
+    pytest.mark.xdist_group("open-bugs"),
+]
 
 
 @pytest.fixture(scope="module")
