@@ -52,8 +52,9 @@ pub struct Device {
     pub(crate) static_choices: BTreeSet<(Name, Family)>,
     /// The prefixes for which its RIB or configuration holds a further route in reserve.
     pub(crate) floating: BTreeSet<(RoutingTable, Prefix)>,
-    /// For each gateway that is found by a further lookup, a prefix that holds a family's routes by it.
-    pub(crate) recursive_gateways: BTreeMap<(RoutingTable, IpAddr, Family), Prefix>,
+    /// For each gateway that is found by a further lookup in a table, a prefix that holds a table's and a
+    /// family's routes by it.
+    pub(crate) recursive_gateways: BTreeMap<(RoutingTable, IpAddr, RoutingTable, Family), Prefix>,
     /// The OpenFlow flows that its routes were made from.
     pub(crate) routing_flows: BTreeSet<Name>,
     /// Its routes are those of the Linux kernel.

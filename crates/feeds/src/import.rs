@@ -281,7 +281,9 @@ fn lower(
         absent.follow(device, network);
         absent.close((network, switch), &mut lowered.tables);
         if device.is_linux && device.has_mended_routes {
-            let is_the_daemons = |dst| !device.static_prefixes.contains(&dst);
+            let dumped = BTreeSet::from_iter(device.routes.iter().map(|it| it.dst));
+            let is_the_daemons =
+                |dst| dumped.contains(&dst) && !device.static_prefixes.contains(&dst);
             lowered.tables.claim_daemon_routes(is_the_daemons, |it| network.vrf_name(it).clone());
         }
         if has_rules {

@@ -93,6 +93,11 @@ type ById = BTreeMap<Name, Arc<Premise>>;
 type Groups = BTreeMap<Name, PortSet>;
 
 impl Subject {
+    /// For other addresses, in a claim about the routes of the VRF `own`.
+    pub fn of_others(own: VrfId, (vrf, dst): (VrfId, Prefix)) -> Subject {
+        if vrf == own { Subject::Prefix(dst) } else { Subject::InVrf(vrf, dst) }
+    }
+
     /// The other addresses that it names, for a claim about this VRF's routes.
     pub fn others(self, own: VrfId) -> Option<(VrfId, Prefix)> {
         match self {

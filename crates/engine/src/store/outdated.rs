@@ -433,12 +433,14 @@ impl Plane {
         let old = Vec::from_iter((0..count).filter_map(|it| self.unmodelled.get(switch, &id(it))));
         let came = new.iter().filter(|it| !old.contains(it));
         self.outdated.came.extend(came.map(|it| (switch, it.clone())));
-        if let Part::Route(Dest { prefix, .. }) = *part {
+        if let Part::Route(Dest { vrf, prefix }) = *part {
             let came =
                 new.iter().filter(|it| !old.contains(it)).map(|it| (switch, it.matching, true));
             let went =
                 old.iter().filter(|it| !new.contains(it)).map(|it| (switch, it.matching, false));
-            let is_far = |it: &Match| it.dst.is_none_or(|it| !prefix.covers(it.enclosing()));
+            let is_far = |it: &Match| {
+                it.vrf != Some(vrf) || it.dst.is_none_or(|it| !prefix.covers(it.enclosing()))
+            };
             self.outdated.far_moves.extend(went.chain(came).filter(|it| is_far(&it.1)));
         }
         if !new.is_empty()

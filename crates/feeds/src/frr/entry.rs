@@ -184,8 +184,10 @@ impl RibEntry {
         self.protocol == "kernel" || self.is_an_interfaces()
     }
 
-    pub fn recursive_gateways(&self) -> impl Iterator<Item = IpAddr> {
-        self.nexthops.iter().filter(|it| it.recursive).filter_map(|it| gateway(&it.ip))
+    /// Each with the VRF in which it is resolved, if the dump names one.
+    pub fn recursive_gateways(&self) -> impl Iterator<Item = (IpAddr, Option<&str>)> {
+        let all = self.nexthops.iter().filter(|it| it.recursive);
+        all.filter_map(|it| Some((gateway(&it.ip)?, it.others.get("vrf").and_then(Value::as_str))))
     }
 
     /// The kernel keeps its own routes whatever zebra thinks of them, until their ports go down.

@@ -102,8 +102,10 @@ pub fn add_routes(device: &mut Device, links: &IpLinks, text: &str) -> anyhow::R
         if has_rivals && !matches!(entry.protocol.as_str(), "connected" | "local") {
             device.floating.insert((table.clone(), dst));
         }
-        for gateway in entry.recursive_gateways() {
-            let users = device.recursive_gateways.entry((table.clone(), gateway, dst.family()));
+        for (gateway, vrf) in entry.recursive_gateways() {
+            let resolved_in = vrf.map_or(table.clone(), |it| RoutingTable::Vrf(it.into()));
+            let key = (resolved_in, gateway, table.clone(), dst.family());
+            let users = device.recursive_gateways.entry(key);
             users.and_modify(|it| *it = around(*it, dst)).or_insert(dst);
         }
         let target = from.map_or(target, |from| {

@@ -155,6 +155,20 @@ fn deleting_a_route_is_in_doubt_if_another_waits_in_the_rib() {
 }
 
 #[test]
+fn a_route_is_in_doubt_once_the_route_to_its_gateway_moves_in_another_vrf() {
+    let gateway = json!({"ip": "10.9.0.1", "active": true, "recursive": true, "vrf": "default"});
+    let leaked = json!({"vrfName": "blue", "vrfId": 7, "nexthops": [gateway, hop("b", json!({}))]});
+    let routes = json!({
+        "10.1.0.0/16": [entry(leaked)],
+        "10.9.0.0/24": [entry(json!({"prefix": "10.9.0.0/24"}))]});
+    let files = [("r/routes.json", &*routes.to_string()), ("r/interfaces.txt", INTERFACES)];
+    let dumped = Model::new(Format::Frr, &files);
+    dumped.expect(&[("r 10.1.0.1 vrf=blue", BY_B)]);
+    let moved = dumped.after_on("r", &[via("10.9.0.0/24", &["a"])]);
+    moved.expect(&[("r 10.1.0.1 vrf=blue", "unknown"), ("r 10.9.0.7", BY_A)]);
+}
+
+#[test]
 fn a_recursive_route_is_in_doubt_once_the_route_to_its_gateway_moves() {
     let gateway = json!({"ip": "10.9.0.1", "active": true, "recursive": true});
     let routes = json!({

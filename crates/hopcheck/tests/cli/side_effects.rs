@@ -261,7 +261,7 @@ fn an_opening_and_a_route_that_loop_together_do_not_both_pass() {
     let dir = import(&[("BROADCAST", BESIDE_P), (NO_CARRIER, far)]);
     let (cluster, looping) = (loaded(&dir), change("r1", 2, &[route("10.7.0.0/24", &["p"])]));
     let after_one = offline(&dir, "check", &(change("r1", 1, &[set_q(true)]) + &looping)).exits(3);
-    assert_eq!(after_one.stdout.matches("unknown").count(), 2, "{}", after_one.stdout);
+    assert_eq!(after_one.stdout.matches("unknown r1").count(), 2, "{}", after_one.stdout);
     cluster.run("submit", &["--if-safe", "--atomic", "-"], &both_open()).exits(0);
     assert!(cluster.run("submit", &["--if-safe", "-"], &looping).exits(1).stdout.contains("loop"));
 }

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
+use hopcheck_model::{DumpedPort, PortState, Routing};
 use hopcheck_model::{
     Action, Claim, Family, Hook, Leads, Match, Name, Op, Port, Prefix, Premise, Stage, Subject,
     Unmodelled,
@@ -115,10 +116,25 @@ impl Exits {
     }
 }
 
+/// The switch takes a port's routes away once that is down, and others may take their packets.
+pub fn premise_of_port(state: &Op) -> Option<Op> {
+    let Op::SetPort { port, up } = state else { return None };
+    let dumped = DumpedPort {
+        port: port.clone(),
+        state: if *up { PortState::Up } else { PortState::NoCarrier },
+        needs_carrier: Family::ALL.into(),
+        routing: Routing::Configured,
+    };
+    Some(Op::SetPremise(Premise::of_dumped(dumped).into()))
+}
+
 /// The switch moves a recursive next hop along with the route to its address, which a change by hand doesn't say.
-/// That route has this rule, and its group these exits. Routes of either family may have the next hop.
+/// That route has this rule, and its group these exits. Routes of either family in the VRF
+/// `used_in` may have the next hop.
 pub fn premises_of_next_hop(
     (route, address): &(Key, IpAddr),
+    used_in: VrfId,
+    used_by: &Name,
     rule: &Op,
     exits: &Exits,
 ) -> Option<[Op; 2]> {
@@ -131,13 +147,14 @@ pub fn premises_of_next_hop(
     Some(Family::ALL.map(|users| {
         let users = Prefix::all(users);
         let claim = Claim::Routes {
-            subject: Subject::Prefix(users),
+            subject: Subject::of_others(*vrf, (used_in, users)),
             vrf: *vrf,
             dst: Prefix::host(family, bits),
             arrivals: None,
             leads: Leads::Exactly(Some(action.clone())),
         };
-        let id = format!("{users} by {} {address}", route.owner).into();
+        let elsewhere = if used_in == *vrf { String::new() } else { format!(" in {used_by}") };
+        let id = format!("{users}{elsewhere} by {} {address}", route.owner).into();
         let why = format!("the routes by the next hop {address} follow the route to that");
         Op::SetPremise(Premise { id, claim, why }.into())
     }))

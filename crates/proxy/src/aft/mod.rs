@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use hopcheck_model::{Name, Network, Op, Tables};
 
-use self::meaning::{Groups, Meaning, premises_of_next_hop};
+use self::meaning::{Groups, Meaning, premise_of_port, premises_of_next_hop};
 pub use self::order::Held;
 use self::tree::{Key, Kind, Tree};
 pub use self::unconfirmed::Unconfirmed;
@@ -165,6 +165,7 @@ impl Aft {
         self.tree.added.clear();
         let ports = self.interfaces.rules(&self.switch, &self.names);
         let mut after = self.doubts(&self.in_use);
+        after.extend(ports.iter().filter_map(premise_of_port));
         after.extend(ports.into_iter().chain(self.premises()));
         let mut before = std::mem::replace(&mut self.other_rules, after.clone());
         for (key, rules) in std::mem::take(&mut self.taken) {
@@ -187,13 +188,29 @@ impl Aft {
     }
 
     fn premises(&self) -> impl Iterator<Item = Op> {
-        let groups = self.groups.values().take_while(|_| self.resolves_addresses).flatten();
-        let resolved = BTreeSet::from_iter(groups.flat_map(|it| &it.resolved));
-        let premises = |next_hop: &(Key, _)| {
+        let mut resolved = BTreeSet::new();
+        for (group, exits) in self.groups.iter().take_while(|_| self.resolves_addresses) {
+            for next_hop in exits.iter().flat_map(|it| &it.resolved) {
+                let instances = self.instances_using(group).chain([&next_hop.0.owner]);
+                resolved.extend(instances.map(|it| (next_hop, it)));
+            }
+        }
+        let premises = |(next_hop, used_by): (&(Key, _), &Name)| {
             let Route { rule, group } = self.routes.get(&next_hop.0)?;
-            premises_of_next_hop(next_hop, rule, self.groups.get(group.as_ref()?)?.as_ref().ok()?)
+            let exits = self.groups.get(group.as_ref()?)?.as_ref().ok()?;
+            premises_of_next_hop(next_hop, self.names.vrf(used_by)?, used_by, rule, exits)
         };
         resolved.into_iter().filter_map(premises).flatten()
+    }
+
+    /// The network instances whose routes name a group. It skips over each one's routes, which may be very many.
+    fn instances_using(&self, group: &Key) -> impl Iterator<Item = &Name> {
+        let all = self.users.get(group);
+        let next = move |last: &&Key| {
+            let owner = format!("{}\0", last.owner).into();
+            all?.range(Key { kind: last.kind, owner, id: Name::default() }..).next()
+        };
+        std::iter::successors(all.and_then(BTreeSet::first), next).map(|it| &it.owner)
     }
 
     fn rules_of(&self, key: &Key) -> Vec<Op> {

@@ -267,7 +267,8 @@ fn a_member_of_weight_0_is_a_backup() {
     let mut switch = Followed::new();
     switch.tell([next_hop("0", &[(OUT, "a")]), next_hop("1", &[(OUT, "b")])]);
     switch.tell([group("1", &[(MEMBERS[0], "0"), (MEMBERS[1], "9")]), route(DST, &[(VIA, "1")])]);
-    let claims = Vec::from_iter(switch.1.premises.by_id().values().map(|it| &it.claim));
+    let claims = switch.1.premises.by_id().values().map(|it| &it.claim);
+    let claims = Vec::from_iter(claims.filter(|it| !matches!(it, hopcheck_model::Claim::Dumped(_))));
     assert_eq!(claims, [&hopcheck_model::Claim::Port { port: "b".into(), up: true }]);
 }
 
@@ -302,8 +303,7 @@ fn a_recursive_next_hop_has_a_premise_that_follows_its_route() {
 }
 
 #[test]
-#[should_panic = "its users' VRF is not in doubt"]
-fn known_issue_so_has_one_that_is_resolved_in_another_vrf() {
+fn so_has_one_that_is_resolved_in_another_vrf() {
     let doubted = doubted_by_moving_a_next_hop("blue");
     assert!(doubted.contains(&Some(VrfId(0))), "its users' VRF is not in doubt");
 }

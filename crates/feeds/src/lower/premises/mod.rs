@@ -126,13 +126,20 @@ pub(super) fn of_recursive_routes(
     let why = "its routes by a recursive next hop were worked out from another route";
     for routes in each_table(device, around, fibs) {
         let table = RoutingTable::Vrf(routes.name.clone());
-        for ((own, gateway, _), &users) in &device.recursive_gateways {
+        for ((own, gateway, used_in, _), &users) in &device.recursive_gateways {
             let gateway = host(*gateway);
             if *own == table && gateway.family() == routes.family {
                 let leads =
                     Leads::Exactly(routes.longest_route(gateway, tables).map(|it| it.1.clone()));
-                let id = format!("{users} by {} {gateway}", routes.name);
-                let at_stake = AtStake { subject: Subject::Prefix(users), arrivals: None, why };
+                let (vrf, elsewhere) = match used_in {
+                    RoutingTable::Vrf(name) if name != routes.name => {
+                        (around.vrf(name).unwrap_or(routes.vrf), format!(" in {name}"))
+                    }
+                    _ => (routes.vrf, String::new()),
+                };
+                let id = format!("{users}{elsewhere} by {} {gateway}", routes.name);
+                let subject = Subject::of_others(routes.vrf, (vrf, users));
+                let at_stake = AtStake { subject, arrivals: None, why };
                 routes.add_if_true(id, (gateway, leads), &at_stake, tables);
             }
         }

@@ -511,17 +511,31 @@ fn an_opening_is_judged_with_the_far_end_that_only_lacks_a_carrier() {
     };
     until_far_end(true);
     pair.until_shown(is_shut, true);
-    let opening = json!({"switch": "r1", "ops": [{"op": "set_port", "port": "up2", "up": true}]});
-    let until_judged = |flag, code| {
-        eventually(&format!("the opening exits with {code}"), || {
-            let said = pair.cluster.run("submit", &[flag, "-"], &opening.to_string());
-            (said.code == code && said.stdout.contains("at both ends") == (code == 3)).then_some(())
+    let opening = |switch| {
+        format!(
+            "{}\n",
+            json!({"switch": switch, "ops": [{"op": "set_port", "port": "up2", "up": true}]})
+        )
+    };
+    let until_judged = |flag, lines: &str, code, text| {
+        eventually(&format!("{lines} exits with {code}"), || {
+            let said = pair.cluster.run("submit", &[flag, "--atomic", "-"], lines);
+            (said.code == code && said.stdout.contains(text)).then_some(())
         })
     };
+    let both = opening("r1") + &opening("r2");
     pair.sh("r2", "ip route add 10.7.0.0/24 via 10.2.2.1");
-    until_judged("--dry-run", 3);
+    until_judged("--dry-run", &opening("r1"), 3, "at both ends");
+    until_judged("--dry-run", &both, 1, "loop");
     pair.sh("r2", "ip route del 10.7.0.0/24");
-    until_judged("--if-safe", 0);
+    until_judged("--if-safe", &both, 0, "safe");
+    let looping = json!({"switch": "r2", "ops": [{"op": "set_route", "dst": "10.7.0.0/24", "action": {"ports": ["up2"]}}]});
+    until_judged("--dry-run", &looping.to_string(), 1, "loop");
     pair.batch("link set up2 up");
+    for (switch, dumped) in [("r1", r#""state":"shut""#), ("r2", r#""state":"no_carrier""#)] {
+        eventually("its agent has reported the port as up", || {
+            (!pair.cluster.run("show", &[switch], "").stdout.contains(dumped)).then_some(())
+        });
+    }
     until_far_end(false);
 }
