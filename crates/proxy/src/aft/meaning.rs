@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use hopcheck_model::{DumpedPort, PortState, Routing};
+use hopcheck_model::{DumpedPort, PortState, Routing, VrfId};
 use hopcheck_model::{
     Action, Claim, Family, Hook, Leads, Match, Name, Op, Port, Prefix, Premise, Stage, Subject,
     Unmodelled,
