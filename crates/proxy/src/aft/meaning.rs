@@ -4,11 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use hopcheck_model::{DumpedPort, PortState, Routing, VrfId};
 use hopcheck_model::{
     Action, Claim, Family, Hook, Leads, Match, Name, Op, Port, Prefix, Premise, Stage, Subject,
     Unmodelled,
 };
+use hopcheck_model::{DumpedPort, PortState, Routing, VrfId};
 
 use super::tree::{Key, Kind, ListEntry, Tree};
 use crate::gnmi::without_module;

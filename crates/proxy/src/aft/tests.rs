@@ -268,7 +268,8 @@ fn a_member_of_weight_0_is_a_backup() {
     switch.tell([next_hop("0", &[(OUT, "a")]), next_hop("1", &[(OUT, "b")])]);
     switch.tell([group("1", &[(MEMBERS[0], "0"), (MEMBERS[1], "9")]), route(DST, &[(VIA, "1")])]);
     let claims = switch.1.premises.by_id().values().map(|it| &it.claim);
-    let claims = Vec::from_iter(claims.filter(|it| !matches!(it, hopcheck_model::Claim::Dumped(_))));
+    let claims =
+        Vec::from_iter(claims.filter(|it| !matches!(it, hopcheck_model::Claim::Dumped(_))));
     assert_eq!(claims, [&hopcheck_model::Claim::Port { port: "b".into(), up: true }]);
 }
 

@@ -424,7 +424,8 @@ fn a_shut_is_in_doubt_if_a_shorter_route_would_take_its_ports_packets() {
     let shut = json!({"switch": "tor1", "ops": [{"op": "set_port", "port": "h", "up": false}],
         "expect": [{"kind": "black_hole"}]});
     let verdict = eventually("no switch is stale", || {
-        let mut verdicts = fabric.cluster.run("submit", &["--dry-run", "-"], &shut.to_string()).json();
+        let mut verdicts =
+            fabric.cluster.run("submit", &["--dry-run", "-"], &shut.to_string()).json();
         verdicts.pop_if(|it| it["result"] != "unknown" || it["reason"] == "unmodelled")
     });
     assert!(verdict["detail"].to_string().contains("flushed route 10.1.1.0/24"), "{verdict}");
