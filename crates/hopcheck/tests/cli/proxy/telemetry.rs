@@ -420,15 +420,15 @@ fn a_deletion_and_an_update_at_one_instant_are_one_change() {
 
 #[test]
 fn a_shut_is_in_doubt_if_a_shorter_route_would_take_its_ports_packets() {
-    let fabric = Fabric::starting_with(|tor1| tor1.publish(route("10.1.0.0/16", 1)));
-    let shut = json!({"switch": "tor1", "ops": [{"op": "set_port", "port": "h", "up": false}],
+    let fabric = Fabric::starting_with(|tor1| tor1.publish(route("10.1.2.0/25", 0)));
+    let shut = json!({"switch": "tor1", "ops": [{"op": "set_port", "port": "up1", "up": false}],
         "expect": [{"kind": "black_hole"}]});
     let verdict = eventually("no switch is stale", || {
         let mut verdicts =
             fabric.cluster.run("submit", &["--dry-run", "-"], &shut.to_string()).json();
         verdicts.pop_if(|it| it["result"] != "unknown" || it["reason"] == "unmodelled")
     });
-    assert!(verdict["detail"].to_string().contains("flushed route 10.1.1.0/24"), "{verdict}");
+    assert!(verdict["detail"].to_string().contains("flushed route 10.1.2.0/25"), "{verdict}");
 }
 
 /// One of tor1's routes has the next hop 10.255.0.2, which it resolves by its own routes.
