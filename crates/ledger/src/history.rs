@@ -113,7 +113,8 @@ impl Ledger {
         Ok(exception.or_else(|| stored.then(Judgement::default)))
     }
 
-    /// The stored verdicts in a range that aren't plainly safe, those above the mark included.
+    /// The stored verdicts in a range that aren't plainly safe, and the safe ones that were stored ahead of
+    /// the mark.
     pub fn exceptions(
         &self,
         range: RangeInclusive<Position>,

@@ -398,7 +398,8 @@ fn store_verdicts(
     }
     for (position, judgement) in exceptions.iter().filter(|(it, _)| *it > state.head.stored) {
         state.open.pages[Stream::Exceptions as usize].push(*position, judgement, page_bytes);
-        state.open.results.push((*position, judgement.outcome()));
+        let outcome = Some(judgement.outcome()).filter(|it| *it != Outcome::Safe);
+        state.open.results.extend(outcome.map(|it| (*position, it)));
     }
     state.head.stored = state.head.stored.max(through);
     Ok(())

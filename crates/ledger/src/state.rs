@@ -25,7 +25,7 @@ pub(crate) struct Recent {
     /// By switch.
     pub placings: Vec<Vec<Placing>>,
     pub pages: Streams<Pages>,
-    /// The outcome of each exception.
+    /// The outcome of each exception that isn't safe.
     pub results: Vec<(Position, Outcome)>,
     /// By their numbers.
     pub turned_down: Pages,

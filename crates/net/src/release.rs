@@ -86,12 +86,6 @@ impl Releases {
         self.0.lock().peers.get(peer)?.upgrade()
     }
 
-    /// Whether a link is open to a peer that runs another version.
-    pub fn are_mixed(&self) -> bool {
-        let known = self.0.lock();
-        known.peers.values().filter_map(Weak::upgrade).any(|it| it.version != known.own.version)
-    }
-
     /// The peer counts for as long as the result is kept.
     pub(crate) fn meet(&self, peer: &str, release: Release) -> Arc<Release> {
         let peers = &mut self.0.lock().peers;
@@ -108,14 +102,12 @@ impl Releases {
 }
 
 #[test]
-fn releases_are_mixed_for_as_long_as_any_link_to_another_is_open() {
+fn a_peers_release_is_known_for_as_long_as_any_link_to_it_is_open() {
     let releases = Releases::default();
     let next = Release { version: "next".into(), ..releases.own() };
-    let _same = releases.meet("v1", releases.own());
-    assert!(!releases.are_mixed());
     let [first, second] = [(); 2].map(|()| releases.meet("v2", next.clone()));
     drop(first);
-    assert!(releases.are_mixed());
+    assert_eq!(releases.of("v2").as_deref(), Some(&next));
     drop(second);
-    assert_eq!((releases.are_mixed(), releases.of("v2")), (false, None));
+    assert_eq!(releases.of("v2"), None);
 }

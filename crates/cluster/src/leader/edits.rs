@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use hopcheck_gate::{Asker, EditId, Gate, Ground, View};
 use hopcheck_ledger::Base;
-use hopcheck_model::{Change, Intent, Judgement, Name, Position, Verdict};
+use hopcheck_model::{Change, Intent, Name, Position, Verdict};
 
 use super::edit_reports::EditReports;
 use super::gating::Reply;
@@ -86,12 +86,6 @@ impl Leader {
         Ok(self.begin_edit(Some(undo.attempt), |gate, id, view| {
             gate.handle_undo(id, switch, undo, terms, view)
         }))
-    }
-
-    /// Something once a step's verdict may be given out, however long earlier steps take: its
-    /// judgement, unless the ledger has that by now.
-    pub fn given_judgement(&self, position: Position) -> Option<Option<Judgement>> {
-        self.verdicts.given_judgement(position)
     }
 
     /// Replaces the intents. `read` has them and the base, if that was empty, or the file's problem.

@@ -10,7 +10,7 @@ use hopcheck_order::Stamp;
 use smallvec::smallvec;
 
 use super::batches::Proposed;
-use super::verdicts::Waiters;
+use super::verdicts::{Traffic, Waiters};
 use super::{Leader, Output, Tag};
 use crate::map::MAP_BLOB;
 
@@ -91,7 +91,7 @@ impl Leader {
         self.route(&placed, narrowed.as_ref(), waiters, judged.as_ref());
         self.note_for_installs(&placed, narrowed, is_gated);
         if let Some(found) = judged {
-            self.verdicts.handle_known(placed.position, found, false);
+            self.verdicts.handle_known(placed.position, found, &self.network);
         }
         self.add_to_batch(placed.step.sender());
     }
@@ -143,7 +143,7 @@ impl Leader {
                 let narrowed = self.narrow(placed);
                 self.route(placed, narrowed.as_ref(), Waiters::new(), stored.as_ref());
                 if let Some(judgement) = stored {
-                    self.verdicts.handle_known(placed.position, judgement, true);
+                    self.verdicts.handle_inherited(placed.position, judgement);
                 }
             }
             self.fleet.seal();
@@ -157,6 +157,26 @@ impl Leader {
             self.fleet.seal();
             let (through, size) = (self.verdicts.last(), self.fleet.pace.size());
             self.batches.propose_open(through, size, self.now_us, &mut self.outbox);
+        }
+    }
+
+    /// Proposes what is due of the steps and the verdicts, together so that they share a sync.
+    pub(super) fn propose_due(&mut self) {
+        let is_batch_due = self.batches.is_due(self.now_us);
+        if is_batch_due {
+            self.propose_batch();
+        }
+        let due = self.verdicts.poll_entry(self.now_us, self.traffic(), is_batch_due);
+        if let Some((entry, through)) = due {
+            self.propose(entry.encode(), Proposed::Verdicts { through });
+        }
+    }
+
+    pub(super) fn traffic(&self) -> Traffic {
+        Traffic {
+            logged: Position(self.verdicts.last().0 - self.batches.open_steps()),
+            has_uncommitted: self.batches.uncommitted().next().is_some(),
+            spacing_us: self.fleet.pace.spacing_us(),
         }
     }
 
@@ -206,6 +226,6 @@ impl Leader {
         if let Some(position) = self.filters.poll_read(through) {
             self.outbox.push(Output::ReadFilters(position));
         }
-        self.verdicts.handle_committed(through, self.now_us, &self.network, &mut self.outbox);
+        self.verdicts.handle_committed(through, self.now_us, &self.network);
     }
 }

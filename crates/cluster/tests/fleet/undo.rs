@@ -73,8 +73,8 @@ fn its_verdict_can_be_had_while_an_earlier_step_of_another_shard_has_none() {
     world.stuck = Some(hopcheck_cluster::ShardId(world.leader.status().shards[0].id));
     world.submit(world.change("s2", r#""seq": 1,"#, &[&out_of("10.0.0.1", "host")]));
     let undo = begin(&mut world, 1);
-    world.run_until("it is judged", |it| it.leader.given_judgement(Position(3)).is_some());
+    world.run_until("it is judged", |it| it.leader.has_stored_verdict(Position(3)));
     assert!(matches!(undo.outcome(), Some(EditOutcome::Placed(Position(3)))));
-    let given = [1, 2, 3].map(|it| world.leader.given_judgement(Position(it)));
-    assert_eq!(given, [Some(None), None, Some(Some(Default::default()))]);
+    let stored = [1, 2, 3].map(|it| world.ledger.verdict(Position(it)).unwrap());
+    assert_eq!(stored, [Some(Default::default()), None, Some(Default::default())]);
 }

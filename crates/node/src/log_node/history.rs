@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Not};
-use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_cluster::message::{Ancestry, Search};
@@ -99,9 +98,6 @@ impl Standing {
     }
 }
 
-/// For steps whose verdicts aren't stored, the ones that the leader has given out.
-type Given = BTreeMap<Position, Option<Verdict>>;
-
 /// `latest` is the last position to look at, unless the search names a time.
 pub async fn serve(
     serving: &Serving<'_>,
@@ -116,22 +112,8 @@ pub async fn serve(
         }
         await_verdicts(serving, &search, latest).await?;
     }
-    let (asked, mut given) =
-        (Arc::new((super::restores::ancestry(serving.node), search)), Given::new());
-    loop {
-        let (asked, known) = (asked.clone(), given.clone());
-        let (lines, unknown) =
-            work(serving, move |it| page(it, &asked.0, &asked.1, latest, &known)).await?;
-        if unknown.is_empty() {
-            return Ok(lines);
-        }
-        given.extend(unknown.iter().map(|&it| (it, None)));
-        let (stored, verdicts) =
-            serving.leadership.until(move |it| it.given_verdicts(&unknown)).await?;
-        given.extend(verdicts.into_iter().map(|it| (it.position.unwrap_or_default(), Some(it))));
-        let mut progress = serving.node.ledger.progress();
-        progress.wait_for(|it| it.stored >= stored).await.map_err(|_| Stop::Retry)?;
-    }
+    let log = super::restores::ancestry(serving.node);
+    work(serving, move |it| page(it, &log, &search, latest)).await
 }
 
 /// A search by result would lack the steps that take longer, so it starts again.
@@ -164,14 +146,12 @@ pub async fn await_time(serving: &Serving<'_>, unix_us: u64) -> Result<Position,
     Ok(leadership.until(move |it| (it.committed() >= placed).then_some(placed)).await?)
 }
 
-/// Also returns the steps in it that have no stored verdict, and that `given` doesn't tell of.
 fn page(
     ledger: &Ledger,
     log: &Ancestry,
     search: &Search,
     latest: Position,
-    given: &Given,
-) -> Result<(Vec<String>, Vec<Position>), Stop> {
+) -> Result<Vec<String>, Stop> {
     if search.log.as_ref().is_some_and(|known| known.fork(log).is_some()) {
         let problem = "the log has been restored or replaced since the last page; search again";
         return Err(problem.to_owned().into());
@@ -184,13 +164,9 @@ fn page(
     };
     let results = |own: &[StepNotice]| Vec::from_iter(own.iter().filter_map(|it| it.counts_as));
     query.also.extend(notices.iter().map(|(&step, own)| (step, results(own))));
-    let (mut unknown, mut failure) = (Vec::new(), Ok(()));
+    let mut failure = Ok(());
     let (mut lines, mut bytes, mut next, mut named) = (Vec::new(), 0, None, None);
-    let reached = ledger.search(&query, |position, mut record| {
-        if record.verdict.is_none() {
-            unknown.extend(given.contains_key(&position).not().then_some(position));
-            record.verdict = given.get(&position).cloned().flatten();
-        }
+    let reached = ledger.search(&query, |position, record| {
         // Read once the search has begun, the network names every switch that it can come to.
         let network = named
             .get_or_insert_with(|| ledger.head().setup.map_or(network.clone(), |it| it.network));
@@ -220,7 +196,7 @@ fn page(
     if next.is_none() && !is_retained(ledger, search)? {
         lines.push(format!(r#"{{"incomplete":true,"retained_from":{}}}"#, ledger.oldest().next()));
     }
-    Ok((lines, unknown))
+    Ok(lines)
 }
 
 /// Whether the ledger has all that the search goes back over.

@@ -31,10 +31,10 @@ pub async fn serve(
 
 /// Sends one step's verdict as soon as it has one.
 pub async fn serve_step(serving: &mut Serving<'_>, position: Position) -> Result<(), Stop> {
-    let given = serving.leadership.until(move |it| it.given_judgement(position)).await?;
+    serving.leadership.until(move |it| it.has_stored_verdict(position).then_some(())).await?;
     let read = move |ledger: &Ledger| {
         let placed = ledger.steps(Position(position.0 - 1)).next().ok_or(Error::Interrupted)??;
-        let judgement = given.or(ledger.verdict(position)?).ok_or(Error::Interrupted)?;
+        let judgement = ledger.verdict(position)?.ok_or(Error::Interrupted)?;
         Ok(lines_of(&placed, judgement).collect())
     };
     let lines = serving.read(read).await?;

@@ -102,12 +102,7 @@ impl Leader {
                 }
                 Action::Abandon(id) => self.fleet.forget_review(id),
                 Action::Rule { position, judgement } => {
-                    self.verdicts.handle_answer(
-                        position,
-                        Some(judgement),
-                        &self.network,
-                        &mut self.outbox,
-                    );
+                    self.verdicts.handle_answer(position, Some(judgement), &self.network);
                 }
                 Action::Publish(notice) => self.log(&Entry::Notices(vec![notice])),
                 Action::Recall(last) => self.outbox.push(Output::Recall(Memory::default(), last)),

@@ -1,47 +1,59 @@
-//! Joins the shards' answers into verdicts, gives them out, and stores them.
+//! Joins the shards' answers into verdicts, stores them, and only then gives them out.
 //!
-//! A verdict is given out before it is stored. That is sound because it follows from the log: if
-//! this leader dies first, the next one gets the same result from the verifiers. The few that might
-//! come out otherwise are stored first, at once, even if an earlier step is still being judged.
+//! Whether a search gives up depends on a replica's past, and a weighing on what was known at the time.
+//! So a verdict doesn't follow from the log, and the next leader could come to another one. Verdicts are
+//! stored in any order, so a slow step holds up no other.
 
 mod acks;
 mod window;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use hopcheck_ledger::{Entry, Placed};
 use hopcheck_model::{Change, Judgement, Network, Position, Seq, SwitchId, Verdict};
 use hopcheck_order::Stamp;
-use hopcheck_order::review::Reviewer;
 
 use self::acks::Acks;
 pub use self::window::Waiters;
-use self::window::{Placing, Slot, Whereabouts, Window};
+use self::window::{Placing, Slot, Storage, Whereabouts, Window};
+use super::batches::SPACING_US;
 use super::{Outbox, Tag};
 use crate::message::Answer;
 
 /// Between them, these bound the leader's memory.
 const UNSTORED_STEPS: usize = 1_000_000;
 const UNSTORED_BYTES: usize = 64 << 20;
-/// Verdicts are stored at most this often, with a batch if there is one, so as to share its sync.
-const STORE_US: u64 = 4_000;
-/// How long they wait for a batch to go with.
-const STORE_ALONE_US: u64 = 8_000;
-const EXCEPTIONS_PER_ENTRY: usize = 2048;
-/// An entry also ends once its witnesses have so many hops, which is about 1 MiB.
+const ENTRIES_UNDER_WAY: usize = 4;
+/// How long an entry that only moves the mark waits for a batch to go with.
+const MARK_ALONE_US: u64 = 8_000;
+/// An entry ends once its verdicts weigh as much as so many hops, which is about 1 MiB.
 const HOPS_PER_ENTRY: usize = 25_000;
+/// What a judgement weighs at least, unless it is plainly safe.
+const HOPS_PER_EXCEPTION: usize = 12;
 
 /// The steps that have a position and no stored verdict, and who waits for each.
 pub struct Verdicts {
     window: Window,
     acks: Acks,
     committed: Position,
-    /// Earlier leaders may have given out the verdicts through here.
-    inherited: Position,
-    /// While an entry of verdicts is under way, the steps past its mark that it has verdicts of.
-    ahead: Option<Vec<Position>>,
+    /// The steps whose verdicts have yet to be handed to the log.
+    decided: VecDeque<Position>,
+    /// For each entry of verdicts that is under way, the steps past its mark that it has verdicts of.
+    under_way: VecDeque<Vec<Position>>,
+    /// The mark of the last one.
+    proposed: Position,
     proposed_us: u64,
-    do_engines_differ: bool,
+}
+
+/// What the log is doing, which decides when verdicts go to it.
+#[derive(Clone, Copy)]
+pub struct Traffic {
+    /// The last step that it has been given.
+    pub logged: Position,
+    pub has_uncommitted: bool,
+    /// The least time between entries that go alone, which is 0 unless the cluster is short of cores.
+    pub spacing_us: u64,
 }
 
 /// What a change with a used `seq` turns out to be.
@@ -55,17 +67,16 @@ pub enum Repeat {
 }
 
 impl Verdicts {
-    /// The switches, by index, stand at `seqs` after the `stored` step. The log ends at `inherited`.
-    pub fn new(stored: Position, seqs: &[Seq], inherited: Position) -> Self {
-        let (window, acks) = (Window::new(stored, seqs), Acks::default());
+    /// The switches, by index, stand at `seqs` after the `stored` step.
+    pub fn new(stored: Position, seqs: &[Seq]) -> Self {
         Self {
-            window,
-            acks,
+            window: Window::new(stored, seqs),
+            acks: Acks::default(),
             committed: stored,
-            inherited,
-            ahead: None,
+            decided: VecDeque::new(),
+            under_way: VecDeque::new(),
+            proposed: stored,
             proposed_us: 0,
-            do_engines_differ: false,
         }
     }
 
@@ -112,63 +123,62 @@ impl Verdicts {
         self.window.push(position, digests, stamp, encoded, shards + 1, waiters);
     }
 
-    /// For a step that waits for no shard, since the gate or an earlier leader has judged it.
-    pub fn handle_known(&mut self, position: Position, judgement: Judgement, is_stored: bool) {
+    /// For a step that waits for no shard, since the gate has judged it. Its verdict can follow it into
+    /// the log at once, and share its sync.
+    pub fn handle_known(&mut self, position: Position, judgement: Judgement, network: &Network) {
         let slot = self.window.slot_mut(position);
         slot.add(judgement);
-        slot.is_stored = is_stored;
-    }
-
-    pub fn handle_committed(
-        &mut self,
-        through: Position,
-        now_us: u64,
-        network: &Network,
-        outbox: &mut Outbox,
-    ) {
-        let after = std::mem::replace(&mut self.committed, through);
-        self.acks.plan(after, through, &self.window, now_us);
-        for position in (after.0 + 1..=through.0).map(Position) {
-            self.handle_answer(position, None, network, outbox);
+        if slot.needs == 1 && !slot.awaits_weighing() {
+            self.decide(position, network);
         }
     }
 
-    /// Counts one of the things that a verdict needs, and answers if it was the last.
+    /// For a step whose verdict an earlier leader has stored.
+    pub fn handle_inherited(&mut self, position: Position, judgement: Judgement) {
+        let slot = self.window.slot_mut(position);
+        slot.add(judgement);
+        slot.storage = Storage::Stored;
+    }
+
+    pub fn handle_committed(&mut self, through: Position, now_us: u64, network: &Network) {
+        let after = std::mem::replace(&mut self.committed, through);
+        self.acks.plan(after, through, &self.window, now_us);
+        for position in (after.0 + 1..=through.0).map(Position) {
+            self.handle_answer(position, None, network);
+        }
+    }
+
+    /// Counts one of the things that a verdict needs.
     pub fn handle_answer(
         &mut self,
         position: Position,
         found: Option<Judgement>,
         network: &Network,
-        outbox: &mut Outbox,
     ) {
-        let window = &mut self.window;
-        let slot = window.slot_mut(position);
+        let slot = self.window.slot_mut(position);
         if let Some(found) = found {
             slot.add(found);
         }
         slot.needs -= 1;
-        if slot.needs > 0 {
+        if slot.needs > 0 || slot.storage != Storage::Undecided {
             return;
         }
-        if slot.is_stamped
-            && !slot.weighed
-            && !slot.is_stored
-            && slot.judgement.as_deref().is_some_and(Reviewer::must_weigh)
-        {
-            return window.accuse(position);
+        if slot.awaits_weighing() {
+            self.window.accuse(position)
+        } else {
+            self.decide(position, network)
         }
-        if let Some(mut judgement) = slot.judgement.take() {
+    }
+
+    fn decide(&mut self, position: Position, network: &Network) {
+        let window = &mut self.window;
+        if let Some(mut judgement) = window.slot_mut(position).judgement.take() {
             let seq_of = |switch| window.seq_at(switch, position);
             judgement.fill_seqs(|name| network.past_switch_id(name).map_or(Seq(0), seq_of));
             window.slot_mut(position).judgement = Some(judgement);
         }
-        let slot = window.slot_mut(position);
-        slot.may_differ |= self.do_engines_differ;
-        if slot.must_be_stored_first() {
-            window.to_store.push_back(position);
-        } else {
-            answer_waiters(slot, outbox);
-        }
+        window.slot_mut(position).storage = Storage::Decided;
+        self.decided.push_back(position);
     }
 
     /// A stamped step that the shards have found unsafe. It waits for one more answer: the reviewer's.
@@ -176,19 +186,6 @@ impl Verdicts {
         let position = self.window.pop_accused()?;
         let judgement = self.window.slot_mut(position).judgement.take();
         Some((self.window.placed(position), *judgement.expect("only unsafe steps are weighed")))
-    }
-
-    pub fn set_engines_differ(&mut self, do_differ: bool) {
-        if std::mem::replace(&mut self.do_engines_differ, do_differ) || !do_differ {
-            return;
-        }
-        for position in (self.stored().0 + 1..=self.last().0).map(Position) {
-            let slot = self.window.slot_mut(position);
-            if slot.needs == 0 && !slot.is_stored && !slot.must_be_stored_first() {
-                slot.may_differ = true;
-                self.window.to_store.push_back(position);
-            }
-        }
     }
 
     pub fn handle_repeat(&mut self, tag: Tag, change: &Change, outbox: &mut Outbox) -> Repeat {
@@ -203,7 +200,7 @@ impl Verdicts {
         }
         let slot = self.window.slot_mut(position);
         slot.waiters.push((tag, index));
-        if slot.needs == 0 && !slot.must_be_stored_first() {
+        if slot.storage == Storage::Stored {
             answer_waiters(slot, outbox);
         } else if position <= self.committed {
             outbox.answer(tag, Answer::Acked(position));
@@ -214,95 +211,79 @@ impl Verdicts {
     /// Call this after each round of events.
     pub fn advance(&mut self, now_us: u64, outbox: &mut Outbox) {
         self.window.shed(self.committed);
-        self.acks.send(&mut self.window, now_us, outbox);
+        self.acks.send(&self.window, now_us, outbox);
     }
 
-    /// See [`Leader::given_verdicts`](super::Leader::given_verdicts).
-    pub fn given(&self, steps: &[Position]) -> Option<(Position, Vec<Verdict>)> {
-        let (stored, last) = (self.window.stored(), self.window.last());
-        let unstored = steps.iter().filter(|&&it| stored < it && it <= last);
-        let slots = unstored.flat_map(|&it| self.window.span(Position(it.0 - 1), it));
-        let mut given = Vec::new();
-        for slot in slots {
-            if slot.needs > 0 && slot.position <= self.inherited {
-                return None;
-            } else if slot.needs == 0 && !slot.must_be_stored_first() {
-                given.push(slot);
-            }
-        }
-        let verdict = |slot: &Slot| {
-            Verdict::of_step(slot.position, slot.judgement.as_deref().cloned().unwrap_or_default())
-        };
-        Some((stored, given.into_iter().map(verdict).collect()))
+    pub fn is_stored(&self, position: Position) -> bool {
+        position <= self.window.stored()
+            || position <= self.window.last()
+                && (self.window.span(Position(position.0 - 1), position))
+                    .all(|slot| slot.storage == Storage::Stored)
     }
 
-    /// See [`Leader::given_judgement`](super::Leader::given_judgement).
-    pub fn given_judgement(&self, position: Position) -> Option<Option<Judgement>> {
-        if position <= self.window.stored() {
-            return Some(None);
-        }
-        (position <= self.window.last()).then_some(())?;
-        let slot = self.window.span(Position(position.0 - 1), position).next()?;
-        (slot.needs == 0 && !slot.must_be_stored_first())
-            .then(|| Some(slot.judgement.as_deref().cloned().unwrap_or_default()))
+    pub fn next_wake_us(&mut self, traffic: Traffic) -> Option<u64> {
+        self.due_us(traffic).into_iter().chain(self.acks.next_due_us()).min()
     }
 
-    pub fn next_wake_us(&mut self) -> Option<u64> {
-        let store_us = self.has_verdicts_to_store().then(|| self.store_due_us(false));
-        store_us.into_iter().chain(self.acks.next_due_us()).min()
-    }
-
-    /// An entry of verdicts, if one is due. Give its mark to [`Self::handle_stored`] once it is committed.
-    pub fn poll_entry(&mut self, now_us: u64, with_a_batch: bool) -> Option<(Entry, Position)> {
-        if now_us < self.store_due_us(with_a_batch) || !self.has_verdicts_to_store() {
-            return None;
-        }
-        let (mut through, mut exceptions) = (self.window.stored(), Vec::new());
+    /// An entry of verdicts, if one is due, as it always is beside a batch. Give its mark to
+    /// [`Self::handle_stored`] once it is committed.
+    pub fn poll_entry(
+        &mut self,
+        now_us: u64,
+        traffic: Traffic,
+        with_a_batch: bool,
+    ) -> Option<(Entry, Position)> {
+        self.due_us(traffic).filter(|&it| with_a_batch || it <= now_us)?;
         let (answered, mut hops) = (self.window.answered(), 0);
-        for slot in self.window.span(through, answered) {
-            through = slot.position;
-            let unstored = slot.judgement.as_deref().filter(|_| !slot.is_stored);
-            exceptions.extend(unstored.map(|it| (through, it.clone())));
-            hops += unstored.map_or(0, Judgement::hops);
-            if exceptions.len() == EXCEPTIONS_PER_ENTRY || hops >= HOPS_PER_ENTRY {
-                break;
+        let (mut exceptions, mut ahead) = (Vec::new(), Vec::new());
+        while self.proposed < answered && hops < HOPS_PER_ENTRY {
+            self.proposed = self.proposed.next();
+            if let Some(Some(judgement)) = self.window.slot_mut(self.proposed).propose() {
+                hops += judgement.hops().max(HOPS_PER_EXCEPTION);
+                exceptions.push((self.proposed, judgement.clone()));
             }
         }
-        self.window.to_store.retain(|&position| position > through);
-        let mut ahead = Vec::new();
-        while exceptions.len() + ahead.len() < EXCEPTIONS_PER_ENTRY
-            && hops < HOPS_PER_ENTRY
-            && let Some(position) = self.window.to_store.pop_front()
+        self.decided.retain(|&position| position > self.proposed);
+        let mut later = Vec::new();
+        while hops < HOPS_PER_ENTRY
+            && let Some(position) = self.decided.pop_front()
         {
-            hops += self.window.slot_mut(position).judgement.as_deref().map_or(0, Judgement::hops);
-            ahead.push(position);
+            if position > traffic.logged {
+                later.push(position);
+            } else if let Some(judgement) = self.window.slot_mut(position).propose() {
+                hops += judgement.map_or(1, |it| it.hops().max(HOPS_PER_EXCEPTION));
+                exceptions.push((position, judgement.cloned().unwrap_or_default()));
+                ahead.push(position);
+            }
         }
+        self.decided.extend(later);
+        exceptions.sort_unstable_by_key(|it| it.0);
+        // A switch's verdicts are given out in the order of their positions.
         ahead.sort_unstable();
-        for &position in &ahead {
-            let judgement = self.window.slot_mut(position).judgement.as_deref().cloned();
-            exceptions.push((position, judgement.unwrap_or_default()));
-        }
-        (self.ahead, self.proposed_us) = (Some(ahead), now_us);
-        Some((Entry::Verdicts { through, exceptions }, through))
+        self.under_way.push_back(ahead);
+        self.proposed_us = now_us;
+        Some((Entry::Verdicts { through: self.proposed, exceptions }, self.proposed))
     }
 
     pub fn handle_stored(&mut self, through: Position, outbox: &mut Outbox) {
         self.window.remove_through(through, |slot| answer_waiters(slot, outbox));
-        for position in self.ahead.take().expect("the entry was under way") {
+        for position in self.under_way.pop_front().expect("the entry was under way") {
             let slot = self.window.slot_mut(position);
-            slot.is_stored = true;
+            slot.storage = Storage::Stored;
             answer_waiters(slot, outbox);
         }
     }
 
-    fn store_due_us(&self, with_a_batch: bool) -> u64 {
-        let pause_us = if with_a_batch { STORE_US } else { STORE_ALONE_US };
-        self.proposed_us + if self.window.to_store.is_empty() { pause_us } else { 0 }
-    }
-
-    fn has_verdicts_to_store(&mut self) -> bool {
-        self.ahead.is_none()
-            && (self.window.answered() > self.window.stored() || !self.window.to_store.is_empty())
+    fn due_us(&mut self, Traffic { logged, has_uncommitted, spacing_us }: Traffic) -> Option<u64> {
+        let pause_us = if self.decided.iter().any(|&it| it <= logged) {
+            // An entry that followed another at once would only wait for that one's sync.
+            spacing_us.max(if has_uncommitted { SPACING_US } else { 0 })
+        } else if self.window.answered() > self.proposed {
+            MARK_ALONE_US
+        } else {
+            return None;
+        };
+        (self.under_way.len() < ENTRIES_UNDER_WAY).then_some(self.proposed_us + pause_us)
     }
 }
 

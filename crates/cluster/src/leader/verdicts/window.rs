@@ -8,8 +8,9 @@
 use std::collections::VecDeque;
 
 use hopcheck_ledger::Placed;
-use hopcheck_model::{Judgement, Position, Reason, Seq, SwitchId};
+use hopcheck_model::{Judgement, Position, Seq, SwitchId};
 use hopcheck_order::Stamp;
+use hopcheck_order::review::Reviewer;
 use smallvec::SmallVec;
 
 use crate::leader::Tag;
@@ -31,31 +32,43 @@ pub struct Slot {
     pub judgement: Option<Box<Judgement>>,
     /// The shards found it unsafe, and the reviewer has the last word.
     pub weighed: bool,
-    /// Another leader's verifiers might judge it otherwise.
-    pub may_differ: bool,
-    /// Its verdict is in the log already, ahead of an earlier step's.
-    pub is_stored: bool,
+    pub storage: Storage,
     pub waiters: Waiters,
     /// Where the step's encoding ends, counted over all that the window has ever held.
     end: u64,
 }
 
+/// How far a step's verdict has come on its way into the log.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Storage {
+    Undecided,
+    Decided,
+    Proposed,
+    /// Ahead of an earlier step's.
+    Stored,
+}
+
 impl Slot {
     /// Adds to what has been found.
     pub fn add(&mut self, mut found: Judgement) {
-        self.may_differ |= std::mem::take(&mut found.was_near_a_limit);
+        found.was_near_a_limit = false;
         if found != Judgement::default() {
             self.judgement.get_or_insert_default().merge(found);
         }
     }
 
-    /// With other caches or shards, a search that gave up might succeed, and one that came near a
-    /// limit might give up. A weighing depends on what was known at the time. So those answers are
-    /// given only once they are stored. Every other one comes out the same whoever decides it again.
-    pub fn must_be_stored_first(&self) -> bool {
-        let gave_up =
-            self.judgement.as_ref().is_some_and(|it| it.doubt == Some(Reason::TooComplex));
-        !self.is_stored && (self.weighed || self.may_differ || gave_up)
+    pub fn awaits_weighing(&self) -> bool {
+        self.is_stamped
+            && !self.weighed
+            && self.judgement.as_deref().is_some_and(Reviewer::must_weigh)
+    }
+
+    /// Its judgement, unless the log has been given that already.
+    pub fn propose(&mut self) -> Option<Option<&Judgement>> {
+        (self.storage == Storage::Decided).then(|| {
+            self.storage = Storage::Proposed;
+            self.judgement.as_deref()
+        })
     }
 }
 
@@ -92,8 +105,6 @@ pub struct Window {
     seqs: Vec<Seqs>,
     /// Slots that have yet to be handed to the reviewer.
     accused: Vec<Position>,
-    /// Slots whose verdicts wait only to be stored, and have yet to be handed to the log.
-    pub to_store: VecDeque<Position>,
     /// The steps after `shed`, back to back.
     encoded: VecDeque<u8>,
     shed: Position,
@@ -111,7 +122,6 @@ impl Window {
             answered: 0,
             seqs,
             accused: Vec::new(),
-            to_store: VecDeque::new(),
             encoded: VecDeque::new(),
             encoded_start: 0,
             shed: stored,
@@ -176,8 +186,7 @@ impl Window {
             needs,
             judgement: None,
             weighed: false,
-            may_differ: false,
-            is_stored: false,
+            storage: Storage::Undecided,
             waiters,
             end: self.encoded_start + self.encoded.len() as u64,
         });
