@@ -23,11 +23,6 @@ pub(crate) const STACK_SIZE: usize = 32;
 /// Likewise, a node of the core's graph with its hop.
 const NODE_SIZE: usize = 16;
 
-/// Caches alter the counts by some percent. The margin is far wider, since it costs little.
-pub(crate) fn is_near(used: u64, limit: u64) -> bool {
-    used > limit / 4
-}
-
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Job {
     Step,
@@ -150,14 +145,8 @@ impl Job {
     ) -> T {
         walker.bdd.settle_up();
         let limit = self.renew_budget(plane);
-        let most_nodes = plane.most_nodes();
-        walker.core.limit_graphs(most_nodes);
+        walker.core.limit_graphs(plane.most_nodes());
         let done = work(plane, walker);
-        let is_close = is_near(plane.budget.0.used.load(Relaxed), limit)
-            || is_near(walker.bdd.take_longest_run(), plane.settings.work_limit)
-            || is_near(walker.core.take_largest_graph() as u64, most_nodes as u64)
-            || is_near(plane.stacks.len() as u64, plane.most_stacks() as u64);
-        walker.close_calls += u64::from(is_close);
         walker.work += plane.budget.0.used.load(Relaxed).min(limit).min(u32::MAX.into());
         plane.budget.renew(0);
         done

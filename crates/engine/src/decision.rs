@@ -61,7 +61,7 @@ impl Decided {
     /// For a step that can't be judged, because of a panic.
     pub fn given_up() -> Self {
         Self {
-            judgement: Judgement { was_near_a_limit: true, ..Judgement::too_complex() },
+            judgement: Judgement::too_complex(),
             decision: Decision { method: Method::TooComplex, classes: 0 },
             met: None,
             is_idle: false,
@@ -77,25 +77,18 @@ impl Decided {
 pub struct Odometer {
     exact_classes: u64,
     intent_classes: u64,
-    close_calls: u64,
     stirred: u64,
 }
 
 impl Odometer {
-    pub(crate) fn of(&Walker { ref hits, close_calls, stirred, .. }: &Walker) -> Self {
+    pub(crate) fn of(&Walker { ref hits, stirred, .. }: &Walker) -> Self {
         let &Hits { exact_classes, intent_classes, .. } = hits;
-        Self { exact_classes, intent_classes, close_calls, stirred }
+        Self { exact_classes, intent_classes, stirred }
     }
 
     /// For the one step that the walker has judged since.
-    pub(crate) fn decided(
-        self,
-        plane: &Plane,
-        walker: &Walker,
-        mut judgement: Judgement,
-    ) -> Decided {
+    pub(crate) fn decided(self, plane: &Plane, walker: &Walker, judgement: Judgement) -> Decided {
         let now = Self::of(walker);
-        judgement.was_near_a_limit = now.close_calls > self.close_calls;
         let is_plain = judgement.is_safe() && !plane.unmodelled.have_changed();
         let stirred = plane.suspects().stirred.as_ref().filter(|_| is_plain);
         Decided {
@@ -131,11 +124,6 @@ impl Engine {
     /// The work of its steps and audits so far, in the units of [`Settings::step_work`](crate::Settings::step_work).
     pub fn work(&self) -> u64 {
         self.walker.work
-    }
-
-    /// Whether any work since `before` came so near a limit that it might pass it with other caches.
-    pub fn came_near_a_limit(&self, before: Odometer) -> bool {
-        self.walker.close_calls > before.close_calls
     }
 
     /// How the one step that was judged since `before` came to its judgement.

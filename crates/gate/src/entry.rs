@@ -59,7 +59,6 @@ struct EarlierJudgement {
     /// Their headers are handled as they were then.
     lasting: Vec<Violation>,
     outdated: Vec<Violation>,
-    was_near_a_limit: bool,
 }
 
 impl EarlierJudgement {
@@ -69,17 +68,17 @@ impl EarlierJudgement {
             key.is_some_and(|it| !outdated.covers(KeyRange { first: it, last: it }))
         };
         let (lasting, outdated) = judgement.violations.into_iter().partition(lasts);
-        Self { lasting, outdated, was_near_a_limit: judgement.was_near_a_limit }
+        Self { lasting, outdated }
     }
 
     /// The whole judgement, given the one for the outdated part. There is none if a kind had its witness
     /// there and has lost it, since it may have another elsewhere.
     fn updated(self, mut latest: Judgement) -> Option<Judgement> {
-        let Self { lasting: violations, outdated, was_near_a_limit } = self;
+        let Self { lasting: violations, outdated } = self;
         let is_replaced =
             |old: &Violation| latest.violations.iter().any(|it| it.topic() == old.topic());
         outdated.iter().all(is_replaced).then_some(())?;
-        latest.merge(Judgement { violations, was_near_a_limit, ..Judgement::default() });
+        latest.merge(Judgement { violations, ..Judgement::default() });
         Some(latest)
     }
 }

@@ -43,9 +43,6 @@ pub struct Judgement {
     pub doubt: Option<Reason>,
     /// More on the doubt, for people.
     pub detail: Option<String>,
-    /// It came near a limit on work, so another replica may find the step too complex. Only replicas
-    /// say so, and only to the leader.
-    pub was_near_a_limit: bool,
 }
 json_even_in_binary!(Judgement);
 
@@ -67,41 +64,22 @@ struct StoredJudgement {
     /// didn't, and such a verdict keeps its result.
     #[serde(skip_serializing_if = "is_default")]
     may_hide: bool,
-    #[serde(skip_serializing_if = "is_default")]
-    was_near_a_limit: bool,
 }
 
 impl From<Judgement> for StoredJudgement {
     fn from(judgement: Judgement) -> Self {
-        let Judgement { violations, unexpected, suspected, doubt, detail, was_near_a_limit } =
-            judgement;
+        let Judgement { violations, unexpected, suspected, doubt, detail } = judgement;
         let may_hide = doubt == Some(Reason::Unmodelled);
-        StoredJudgement {
-            violations,
-            unexpected,
-            suspected,
-            doubt,
-            detail,
-            may_hide,
-            was_near_a_limit,
-        }
+        StoredJudgement { violations, unexpected, suspected, doubt, detail, may_hide }
     }
 }
 
 impl From<StoredJudgement> for Judgement {
     fn from(stored: StoredJudgement) -> Self {
-        let StoredJudgement {
-            violations,
-            unexpected,
-            suspected,
-            doubt,
-            detail,
-            may_hide,
-            was_near_a_limit,
-        } = stored;
+        let StoredJudgement { violations, unexpected, suspected, doubt, detail, may_hide } = stored;
         let counts = |&it: &Reason| it != Reason::Unmodelled || may_hide || violations.is_empty();
         let doubt = doubt.filter(counts);
-        Judgement { violations, unexpected, suspected, doubt, detail, was_near_a_limit }
+        Judgement { violations, unexpected, suspected, doubt, detail }
     }
 }
 
@@ -144,7 +122,6 @@ impl Judgement {
         }
         self.doubt = self.doubt.into_iter().chain(other.doubt).min();
         self.detail = self.detail.take().into_iter().chain(other.detail).min();
-        self.was_near_a_limit |= other.was_near_a_limit;
         add_topics(&mut self.violations, other.violations);
         add_topics(&mut self.suspected, other.suspected);
         let sure = &self.violations;

@@ -176,7 +176,7 @@ fn a_kind_that_one_shard_has_shown_is_sought_in_no_other() {
     let [answer] = answers[..] else { panic!("{answers:?}") };
     let lower = world.verifiers.iter().filter(|it| !upper.contains(&it.0.to_string()));
     let shown = lower.flat_map(|it| &it.1.found).next().unwrap();
-    assert!(answer.violations == shown.violations && answer.was_near_a_limit);
+    assert_eq!(answer.violations, shown.violations);
     ring.check(&mut world);
 }
 
@@ -249,7 +249,7 @@ fn die_among_open_steps(draw_expect: fn(&mut World) -> Vec<Expect>) -> usize {
             }
             for verifier in world.verifiers.values_mut().filter(|_| tick % 10 == 0) {
                 verifier.slices_a_tick = [0, 20, 2000][world.rng.random_range(0..3)];
-                spared += verifier.found.drain(..).filter(|it| it.was_near_a_limit).count();
+                spared += std::mem::take(&mut verifier.spared);
             }
             if world.rng.random_bool(0.02) {
                 died_at_work += usize::from(world.verifiers.values().any(|it| it.pool.jobs() > 0));

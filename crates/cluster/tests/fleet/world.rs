@@ -12,7 +12,7 @@ use hopcheck_cluster::{
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Entry, Ledger, LedgerMachine, Placed, Rules};
 use hopcheck_log::Machine;
-use hopcheck_model::{Change, Judgement, Name, Network, Position, Seq};
+use hopcheck_model::{Change, Judgement, Key, Name, Network, Position, Seq};
 use hopcheck_order::review::Task;
 use hopcheck_pool::Pool;
 use rand::{Rng, SeedableRng};
@@ -47,6 +47,8 @@ pub struct Verifier {
     pub started: usize,
     pub judged: Vec<Position>,
     pub found: Vec<Judgement>,
+    /// How many of those answers have a witness that another shard had shown.
+    pub spared: usize,
     /// How busy it says that its machine is.
     pub busy: f32,
     /// Whether it takes feeds more slowly than they come.
@@ -211,6 +213,7 @@ impl World {
             renewed: 0,
             judged: Vec::new(),
             found: Vec::new(),
+            spared: 0,
             busy: 0.0,
             is_slow: false,
             question_ticks: 0,
@@ -535,12 +538,12 @@ impl Verifier {
             let response = replica.handle_forked(id, question, tables);
             self.outbox.extend(response.map(|it| FromVerifier::Replica(shard, it)));
         }
-        self.poll_pool();
+        self.poll_pool(ledger);
         for _ in 0..self.slices_a_tick {
             if !self.pool.run_slice() {
                 break;
             }
-            self.poll_pool();
+            self.poll_pool(ledger);
         }
         let report = self.report(now_us);
         self.outbox.push_back(FromVerifier::Report(report));
@@ -565,14 +568,23 @@ impl Verifier {
         }
     }
 
-    fn poll_pool(&mut self) {
-        for (&shard, (_, replica)) in &mut self.replicas {
+    fn poll_pool(&mut self, ledger: &Ledger) {
+        for (&shard, (assignment, replica)) in &mut self.replicas {
             let Some(replica) = replica else { continue };
             replica.poll_rechecked(|it| self.outbox.push_back(FromVerifier::Replica(shard, it)));
             replica.poll_pool(|message| {
                 if let FromReplica::Judged(Judged { through, exceptions, .. }) = &message {
                     self.judged.push(*through);
                     self.found.extend(exceptions.iter().map(|it| it.1.clone()));
+                    let is_foreign = |it: &hopcheck_model::Violation| {
+                        let network = ledger.head().setup.expect("it has begun").network;
+                        let header = it.header.resolve(&network).expect("it names a VRF");
+                        !assignment.range.holds(Key::of(&header))
+                    };
+                    self.spared += exceptions
+                        .iter()
+                        .filter(|it| it.1.violations.iter().any(is_foreign))
+                        .count();
                 }
                 self.outbox.push_back(FromVerifier::Replica(shard, message));
             });

@@ -65,9 +65,6 @@ pub(crate) struct Bdd {
     computed: Vec<[Set; 3]>,
     steps: u64,
     step_limit: u64,
-    /// The steps before the present allowance, and the most that an earlier one has taken.
-    allowed_at: u64,
-    longest_run: u64,
     depth: u32,
     exhausted: bool,
     budget: Budget,
@@ -95,8 +92,6 @@ impl Bdd {
             computed: vec![[Set::NONE; 3]; FIRST_TABLE_SIZE / 2],
             steps: 0,
             step_limit: u64::MAX,
-            allowed_at: 0,
-            longest_run: 0,
             depth: 0,
             exhausted: false,
             budget,
@@ -108,9 +103,8 @@ impl Bdd {
     /// `room` nodes is kept, since the first touch of fresh memory can take milliseconds.
     pub fn clear(&mut self, room: usize) {
         if self.unique.capacity() > 2 * room.next_power_of_two().max(FIRST_TABLE_SIZE) {
-            let Self { steps, charged, allowed_at, longest_run, .. } = *self;
-            *self =
-                Self { steps, charged, allowed_at, longest_run, ..Self::on(self.budget.clone()) };
+            let Self { steps, charged, .. } = *self;
+            *self = Self { steps, charged, ..Self::on(self.budget.clone()) };
         }
         self.nodes.truncate(1);
         self.empty_tables(FIRST_TABLE_SIZE);
@@ -135,15 +129,8 @@ impl Bdd {
 
     /// Allows this many steps from now on.
     pub fn allow(&mut self, steps: u64) {
-        self.longest_run = self.take_longest_run();
         self.step_limit = self.steps.saturating_add(steps);
         self.spend(0);
-    }
-
-    /// The most steps that one allowance has taken since the last call.
-    pub fn take_longest_run(&mut self) -> u64 {
-        let run = self.steps - std::mem::replace(&mut self.allowed_at, self.steps);
-        std::mem::take(&mut self.longest_run).max(run)
     }
 
     /// Charges the wider budget with other work on these sets, and gives up if it is spent.

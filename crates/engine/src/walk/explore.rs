@@ -12,7 +12,7 @@ use super::graph::Arrow;
 use super::rewrite::{Effect, Packet};
 use super::sample::Sample;
 use super::{Class, EcmpSetId, Ending, Graph, GuardId, STACK_WORK, Spot, Target, Vertex, Walker};
-use crate::budget::{STACK_SIZE, is_near};
+use crate::budget::STACK_SIZE;
 use crate::sets::Set;
 use crate::store::{Ingress, Rule, StackId, View};
 
@@ -76,9 +76,6 @@ impl Graph {
                 builder.walker.graphs_given_up += 1;
             }
         }
-        let is_close = is_near(charged as u64, limit as u64)
-            || is_near(builder.nested_work, class.plane.settings.nesting_limit);
-        builder.walker.close_calls += u64::from(is_close);
         let mut graph = builder.graph;
         graph.arc_starts.push(graph.arcs.len() as u32);
         graph.components = Components::of(&graph);

@@ -72,8 +72,6 @@ pub(crate) struct Walker {
     pub hits: Hits,
     /// How many graphs have been too large so far.
     pub graphs_given_up: u64,
-    /// How often work has been [near](crate::budget::is_near) a limit so far.
-    pub close_calls: u64,
     /// All that its jobs have charged to their budgets.
     pub work: u64,
     room: Room,
@@ -131,7 +129,6 @@ impl Walker {
             nesting: Nesting::default(),
             hits: Hits::default(),
             graphs_given_up: 0,
-            close_calls: 0,
             work: 0,
             room: Room::default(),
         }

@@ -50,8 +50,7 @@ pub enum Storage {
 
 impl Slot {
     /// Adds to what has been found.
-    pub fn add(&mut self, mut found: Judgement) {
-        found.was_near_a_limit = false;
+    pub fn add(&mut self, found: Judgement) {
         if found != Judgement::default() {
             self.judgement.get_or_insert_default().merge(found);
         }
