@@ -104,6 +104,10 @@ impl Folder {
         self.root.join("snapshots")
     }
 
+    pub fn aside(&self) -> PathBuf {
+        self.root.join(ASIDE)
+    }
+
     /// Returns once nothing that was queued earlier can touch the segments.
     pub fn begin_epoch(&self) -> u64 {
         let mut epoch = self.epoch.lock();
@@ -182,7 +186,7 @@ impl Folder {
     }
 
     fn finish_setting_aside(&self) -> io::Result<()> {
-        let aside = self.root.join(ASIDE);
+        let aside = self.aside();
         fs::create_dir_all(&aside)?;
         self.move_parts(|part| aside.join(part))?;
         self.unmark(Mark::SettingAside)
@@ -283,7 +287,7 @@ impl Folder {
     }
 
     fn fresh_aside(&self) -> io::Result<PathBuf> {
-        let aside = self.root.join(ASIDE);
+        let aside = self.aside();
         if aside.exists() {
             let mut older = (1u64..).map(|number| aside.with_extension(number.to_string()));
             fs::rename(&aside, older.find(|it| !it.exists()).expect("a free name"))?;

@@ -58,4 +58,4 @@ pub use host::{Host, Job, Lane};
 pub use machine::{Index, Machine, SnapshotWriter};
 pub use recover::{Choice, Holdings, StoppedNode, replay_folder};
 pub use status::{LeaderState, LogStatus, MemberStatus, Term};
-pub use store::Condition;
+pub use store::{Condition, overwritten_in};

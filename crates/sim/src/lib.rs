@@ -53,7 +53,7 @@ pub enum Scenario {
     Restores,
     /// A restored log that loses its power or most of its disks as soon as it has begun
     LostDisks,
-    /// All log nodes run on old copies, and then some get their disks back. This loses an entry
+    /// All log nodes run on old copies, and then some get their disks back. The log loses an entry, which must be set aside
     Rollbacks,
     /// Log nodes, verifiers and gateways, with every answer decided again from scratch
     Cluster,

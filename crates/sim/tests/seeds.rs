@@ -111,11 +111,9 @@ fn a_restored_disk_stands_for_peers_that_have_yet_to_copy_it_but_not_for_lost_on
     assert_reached(&outcome, "lone_chosen_disks chosen_disks_of_five interrupted_first_copies");
 }
 
-/// Open: see "Lost changes" in the known issues.
 #[test]
-#[should_panic = "1 acknowledged entries are lost"]
-fn an_entry_outlasts_a_run_of_all_nodes_on_older_copies_if_one_disk_with_it_comes_back() {
-    run(Scenario::Rollbacks, 0, None).unwrap();
+fn an_entry_that_a_run_on_older_copies_overwrites_is_set_aside() {
+    assert_reached(&pass(Scenario::Rollbacks, 0..8), "truncated_commits commits_under_snapshots");
 }
 
 #[test]

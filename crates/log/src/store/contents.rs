@@ -112,6 +112,12 @@ impl Contents {
         self.entries.values().next_back().map(|entry| entry.id).or(self.head.purged)
     }
 
+    /// Whether it has this entry, or begins right after it.
+    pub fn has(&self, id: LogId) -> bool {
+        self.entries.get(&id.index).is_some_and(|entry| entry.id == id)
+            || self.head.purged == Some(id)
+    }
+
     /// The machine's entries that come after a snapshot.
     pub fn data_after(&self, covered: Option<LogId>) -> impl Iterator<Item = (u64, &Bytes)> {
         self.entries.range(covered.next_index()..).filter_map(|(index, it)| match &it.payload {

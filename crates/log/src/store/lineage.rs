@@ -1,5 +1,5 @@
-//! Which leader wrote each part of a log, purged parts included. It only serves to show a
-//! [fork](crate::fork).
+//! Which leader wrote each part of a log, purged parts included. It serves to show a
+//! [fork](crate::fork), and which entries a snapshot lacks.
 //!
 //! All that it says is true of the log, but it may have gaps: what an earlier release purged, and
 //! what a backup covers.
@@ -38,6 +38,12 @@ pub(crate) struct Tenure {
 pub(crate) struct Digest {
     pub index: u64,
     hash: u64,
+}
+
+impl Tenure {
+    pub fn holds(&self, id: LogId) -> bool {
+        id.leader_id == self.last.leader_id && id.index <= self.last.index
+    }
 }
 
 impl Digest {
@@ -80,6 +86,10 @@ impl Lineage {
             Record::Offered(tenures) => self.offered.clone_from(tenures),
             _ => {}
         }
+    }
+
+    pub fn offered(&self) -> &[Tenure] {
+        &self.offered
     }
 
     /// The tenures within a snapshot of this log.

@@ -3,6 +3,7 @@
 mod contents;
 pub(crate) mod frame;
 mod lineage;
+mod overwritten;
 mod scan;
 mod segments;
 #[cfg(test)]
@@ -21,6 +22,7 @@ pub(crate) use lineage::{Digest, Tenure};
 use openraft::alias::EntryOf;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{LogIdOptionExt, RaftLogReader};
+pub use overwritten::overwritten_in;
 use parking_lot::{Mutex, MutexGuard};
 pub(crate) use scan::{Scan, is_intact};
 pub(crate) use segments::{Extent, Segments, numbered, numbers};
@@ -122,7 +124,9 @@ impl Store {
 
     fn submit(&self, records: Vec<Record>, durable: impl FnOnce() + Send + 'static) {
         let mut contents = self.contents.lock();
+        let mut overwritten = Vec::new();
         for record in &records {
+            overwritten.extend(overwritten::doomed_by(record, &contents));
             let dropped = contents.apply(record);
             if !dropped.is_empty() {
                 self.host.run(Lane::Background, Box::new(move || drop(dropped)));
@@ -134,15 +138,13 @@ impl Store {
             durable();
         };
         // If the writer has failed, the node is stopping, and nothing more is acknowledged.
-        _ = self.queue.send(Submission { records, durable: Box::new(durable) });
+        _ = self.queue.send(Submission { overwritten, records, durable: Box::new(durable) });
     }
 
     /// As many as one message carries. There are none if this log lacks that entry.
     pub fn entries_after(&self, id: LogId) -> Vec<Entry> {
         let contents = self.contents();
-        let has_it = contents.entries.get(&id.index).is_some_and(|entry| entry.id == id)
-            || contents.head.purged == Some(id);
-        if has_it { contents.read(id.index + 1.., REQUEST_BYTES) } else { Vec::new() }
+        if contents.has(id) { contents.read(id.index + 1.., REQUEST_BYTES) } else { Vec::new() }
     }
 }
 

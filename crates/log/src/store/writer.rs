@@ -14,10 +14,12 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::contents::Record;
+use super::overwritten;
 use super::segments::{Segment, Segments};
 use crate::delays::{Delays, STALL};
 use crate::folder::Folder;
 use crate::host::{Lane, is_disk_full};
+use crate::raft::Entry;
 
 const WRITE_BYTES: u64 = 8 << 20;
 const RETRY: Duration = Duration::from_millis(100);
@@ -29,6 +31,8 @@ const BULK_FILL: Duration = Duration::from_millis(250);
 
 /// Records, and what to call once they and all before them are durable.
 pub(super) struct Submission {
+    /// What they drop, which is set aside first.
+    pub overwritten: Vec<Entry>,
     pub records: Vec<Record>,
     pub durable: Box<dyn FnOnce() + Send>,
 }
@@ -65,6 +69,9 @@ impl Writer {
             let (mut records, mut callbacks, mut bytes) = (Vec::new(), Vec::new(), 0);
             let mut next = Some(first);
             while let Some(submission) = next {
+                if !submission.overwritten.is_empty() {
+                    self.set_aside(submission.overwritten.into()).await?;
+                }
                 bytes += submission.records.iter().map(weight_bytes).sum::<u64>();
                 records.extend(submission.records);
                 callbacks.push(submission.durable);
@@ -84,6 +91,19 @@ impl Writer {
             self.make_room().await?;
         }
         Ok(())
+    }
+
+    async fn set_aside(&mut self, entries: Arc<[Entry]>) -> io::Result<()> {
+        tracing::info!(
+            count = entries.len(),
+            "a later leader overwrites entries, which are set aside"
+        );
+        let folder = self.folder.clone();
+        self.persist(|| {
+            let (folder, entries) = (folder.clone(), entries.clone());
+            move |_: &mut Segments| overwritten::keep(&folder, &entries)
+        })
+        .await
     }
 
     async fn make_room(&mut self) -> io::Result<()> {

@@ -20,7 +20,7 @@ pub type Entry = u64;
 #[derive(Clone, Default)]
 pub struct Entries(pub Arc<Mutex<Vec<Entry>>>);
 
-fn decode(bytes: &[u8]) -> Entry {
+pub fn decode(bytes: &[u8]) -> Entry {
     postcard::from_bytes(bytes).expect("an entry of this scenario")
 }
 

@@ -3,9 +3,9 @@
 use std::fs;
 use std::path::PathBuf;
 
-use hopcheck_log::{StoppedNode, replay_folder};
+use hopcheck_log::{StoppedNode, overwritten_in, replay_folder};
 
-use super::node::Entries;
+use super::node::{Entries, Entry, decode};
 use super::{HistoriesRun, Story};
 use crate::world::disk::Disk;
 
@@ -15,7 +15,7 @@ pub const STORIES: &[Story] = &[
     ("interrupted_set_asides", 3, HistoriesRun::interrupt_each_setting_aside),
     ("stale_chosen_disks", 3, HistoriesRun::lose_the_chosen_node_at_once),
     ("old_chosen_copies", 3, HistoriesRun::revert_the_chosen_disk),
-    ("unnoted_commits", 3, |stage| stage.run_copies_from_before_the_last_entry(false)),
+    ("unnoted_commits", 3, HistoriesRun::put_back_most_disks_with_an_entry),
     ("smaller_restores", 5, HistoriesRun::restore_on_fewer_nodes),
 ];
 
@@ -25,9 +25,11 @@ pub const LOST_DISKS: &[Story] = &[
     ("interrupted_first_copies", 3, HistoriesRun::cut_the_power_as_a_restored_log_begins),
 ];
 
-/// Each loses an entry. See `journal/bugs/old-disk-overwrites-an-unnoted-commit.md`.
-pub const ROLLBACKS: &[Story] =
-    &[("sole_unnoted_commits", 3, |stage| stage.run_copies_from_before_the_last_entry(true))];
+/// In each the log loses an entry. See `journal/bugs/old-disk-overwrites-an-unnoted-commit.md`.
+pub const ROLLBACKS: &[Story] = &[
+    ("truncated_commits", 3, |stage| stage.put_back_one_disk_with_an_entry(0)),
+    ("commits_under_snapshots", 3, |stage| stage.put_back_one_disk_with_an_entry(1000)),
+];
 
 impl HistoriesRun {
     /// Each command is cut short one call later than the last, and run again.
@@ -136,9 +138,35 @@ impl HistoriesRun {
         self.start_late("log2")
     }
 
+    fn put_back_most_disks_with_an_entry(&mut self) -> Result<(), String> {
+        self.run_copies_from_before_the_last_entry(false, 0)?;
+        self.check()
+    }
+
+    /// The log goes on without the entry, and that disk must keep it for the operator.
+    fn put_back_one_disk_with_an_entry(&mut self, more: u64) -> Result<(), String> {
+        self.logs.config.lock().log.snapshot_after_kib = 4;
+        let (entry, holder) = self.run_copies_from_before_the_last_entry(true, more)?;
+        self.settle()?;
+        self.world.cut_power(&holder);
+        let aside = self.world.data_dir(&format!("{holder}/log/set-aside"));
+        let kept =
+            overwritten_in(&aside).map_err(|error| format!("an entry is erased: {error}"))?;
+        if !kept.iter().flatten().any(|it| decode(it) == entry) {
+            return Err("an entry is erased".into());
+        }
+        self.kept.retain(|it| *it != entry);
+        self.check()
+    }
+
     /// The power goes before the last commit is noted. Copies of all disks from just before it then
     /// elect a leader, and one of them stays. One of the current disks may have missed that entry.
-    fn run_copies_from_before_the_last_entry(&mut self, is_missed: bool) -> Result<(), String> {
+    /// The copies take so many `more`. Returns the entry, and a node whose current disk has it.
+    fn run_copies_from_before_the_last_entry(
+        &mut self,
+        is_missed: bool,
+        more: u64,
+    ) -> Result<(Entry, String), String> {
         let (mut names, proposed) = (self.shuffled(), self.record.lock().proposed);
         self.record.lock().most_proposed = Some(proposed);
         self.wait(500, 500)?;
@@ -161,6 +189,7 @@ impl HistoriesRun {
             stalled.count() == disks.len() - usize::from(is_missed)
                 && !it.record.lock().acknowledged.is_empty()
         })?;
+        let entry = self.record.lock().acknowledged[0].entry;
         self.check()?;
         self.stop_all();
         let current = |disk: &Disk| disk.folder().with_extension("current");
@@ -171,6 +200,8 @@ impl HistoriesRun {
         }
         self.start_all(names.clone())?;
         self.wait_until(|it| it.logs.leader().is_some())?;
+        self.record.lock().most_proposed = Some(proposed + 1 + more);
+        self.wait_until(|it| it.record.lock().proposed > proposed + more)?;
         self.wait(100, 200)?;
         self.stop_all();
         for disk in &disks[1..] {
@@ -180,7 +211,7 @@ impl HistoriesRun {
         self.record.lock().most_proposed = None;
         self.start_all(self.shuffled())?;
         self.await_entries()?;
-        self.check()
+        Ok((entry, names.swap_remove(1)))
     }
 
     /// Gateways dial whomever a status lists, and the backup's other members may run the real log.

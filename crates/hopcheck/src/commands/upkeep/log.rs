@@ -70,7 +70,7 @@ enum Action {
         #[command(flatten)]
         purpose: Purpose,
     },
-    /// List the changes that a restore or a recovery lost, from a copy of the old log
+    /// List the changes that a restore, a recovery or a rollback lost, from a copy of the old log
     Lost {
         /// A log node's `log/set-aside`, or the `log` folder in a data folder that was moved away
         folder: PathBuf,
@@ -121,7 +121,7 @@ struct Source {
 const LOSS: &str = "changes, edits of the network, intents, waivers, where alerts go, and the gate's \
                     keys. Later positions will be given out again.";
 const AFTERWARDS: &str = "Start it and all the other log nodes, and have each switch send its tables again \
-                          with `resync`. If a gateway or a verifier has kept running, `hopcheck \
+                          with `resync` and the present `time_us`. If a gateway or a verifier has kept running, `hopcheck \
                           status` will then say how many positions were lost. `hopcheck log lost` \
                           lists them from a copy of the old log.";
 const REVOCATIONS: &str = "Revocations are kept if any node still has them. If none may, run `hopcheck log \
@@ -228,15 +228,10 @@ async fn backup(cluster: &Cluster, folder: PathBuf, printer: &mut Printer) -> an
 }
 
 fn lost(folder: PathBuf, after: Position, printer: &mut Printer) -> anyhow::Result<()> {
-    ensure!(
-        folder.join("segments").is_dir() && folder.join("snapshots").is_dir(),
-        "{} is no copy of a log: it lacks `segments` or `snapshots`",
-        folder.display()
-    );
     // On the same file system, the ledger's files are linked instead of copied.
     let scratch = tempfile::tempdir_in(&folder).or_else(|_| tempfile::tempdir())?;
     let mut count = 0;
-    let Listed { after, doubt } =
+    let Listed { after, doubt, waivers } =
         hopcheck_node::lost_lines(&folder, after, scratch.path(), |line| {
             count += 1;
             let line = RawValue::from_string(line)?;
@@ -248,7 +243,18 @@ fn lost(folder: PathBuf, after: Position, printer: &mut Printer) -> anyhow::Resu
              it, its steps after position {fork} are lost too"
         );
     }
-    Ok(printer.text(format_args!("Steps after position {after}: {count}."))?)
+    printer.text(format_args!("Steps after position {after}: {count}."))?;
+    if !waivers.is_empty() {
+        printer.text(format_args!("What they expected pages until it is waived:"))?;
+    }
+    for options in waivers {
+        let quoted = options.iter().map(|it| format!("'{}'", it.replace('\'', r"'\''")));
+        let options = Vec::from_iter(quoted).join(" ");
+        let command =
+            format!("hopcheck waive {options} --for=30days '--reason=a lost change expected it'");
+        printer.text(Escaped(&command))?;
+    }
+    Ok(())
 }
 
 /// Why the backup may be of another cluster than the file's.

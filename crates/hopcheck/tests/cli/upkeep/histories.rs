@@ -15,7 +15,7 @@ fn rename(cluster: &Cluster, from: &str, to: &str) {
 
 fn assert_nothing_is_set_aside(cluster: &Cluster) {
     for name in LOGS {
-        assert!(!cluster.folder().join(name).join("log/set-aside").exists(), "{name}");
+        assert!(!cluster.folder().join(name).join("log/set-aside/segments").exists(), "{name}");
     }
 }
 
