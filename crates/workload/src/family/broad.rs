@@ -94,10 +94,22 @@ impl Drawn {
         // The lower halves have no fault to let packets back into, unless null routes catch steered ones.
         if rng.random() && self.policies.is_empty() {
             matching.dst = Some(addresses::lower_halves(&self.draw.routes, self.main().family));
-            lifting = &[];
+            lifting = if self.may_open_a_dead_end(switch, dport.first) { BLACK_HOLE } else { &[] };
         }
         let deny = Filter { ports, ..rule::filter(id, priority::WAVE, matching, Action::Deny) };
         Some(pair(switch, one(rule::set_and_delete(deny)), [&[], lifting]))
+    }
+
+    /// In a VRF that lacks the main family, a packet crosses the link to its rack's firewall and then has no
+    /// route. That is new only if no other rack's list lets it through, and all let the guard's open ports.
+    fn may_open_a_dead_end(&self, switch: usize, dport: u16) -> bool {
+        let spaces = &self.plan.spaces;
+        let has_main =
+            |vrf| spaces.iter().any(|it| it.vrf == vrf && it.family == self.main().family);
+        self.draw.habits.firewalls
+            && !self.graph.nodes[switch].transit
+            && self.guard.closes(TCP, dport)
+            && !spaces.iter().all(|it| has_main(it.vrf))
     }
 
     /// Members of trunks, or else edge ports, that no rule relies on alone.

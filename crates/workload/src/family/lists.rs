@@ -57,6 +57,12 @@ impl Guard {
         Match { proto, dport: Interval::new(first, last), ..matching }
     }
 
+    pub fn closes(&self, proto: Interval, dport: u16) -> bool {
+        self.0
+            .iter()
+            .any(|&(own, range)| own == proto && (range.first..=range.last).contains(&dport))
+    }
+
     fn entries(&self, default_deny: bool) -> Vec<SpelledEntry> {
         let deny = |matching| SpelledEntry { matching, permits: false };
         let bogons = addresses::bogons().map(|src| Match { src: Some(src.into()), ..Match::ANY });

@@ -49,6 +49,29 @@ fn labels_hold_around_broad_faults_in_true_order() {
 }
 
 #[test]
+fn a_deny_that_is_lifted_in_front_of_a_firewall_may_open_a_dead_end() {
+    let dead_ends = |seed| {
+        let spec = Spec { shape: Shape::Firewalled, scale: 0.0, seed };
+        let workload = Workload::new(spec);
+        let (mut oracle, mut count) = (loaded(&workload), 0);
+        let events = workload.wave().run(&Scenario { broad: 0.5, faults: 0.0, ..dense() });
+        for event in events.into_iter().filter(|it| it.broad && it.upset.is_none()) {
+            let is_lift = matches!(event.change.ops[..], [Op::DeleteFilter { .. }]);
+            let step = event.change.into();
+            if is_lift && event.open.len() < 3 {
+                let kinds = oracle.judge(&step).kinds();
+                assert!(kinds.iter().all(|it| event.open.contains(it)), "{spec:?}: {step:?}");
+                count += kinds.len();
+            } else {
+                oracle.apply(&step);
+            }
+        }
+        count
+    };
+    assert!((1..=12 * seeds()).into_par_iter().map(dead_ends).sum::<usize>() > 0);
+}
+
+#[test]
 fn a_respelled_draw_forwards_alike() {
     each_draw(6, |spec| {
         let [plain, respelled] = [Workload::new(spec), Workload::respelled(spec)];

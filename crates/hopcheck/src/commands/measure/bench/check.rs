@@ -8,7 +8,7 @@ use crate::commands::measure::waits::{Wait, Waits};
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::json::Json;
 use hopcheck_model::{Network, Outcome};
-use hopcheck_workload::{Cabling, Event, Upsets};
+use hopcheck_workload::{Cabling, Event, Label, Upsets};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
@@ -28,6 +28,8 @@ pub struct Checked {
     pub open: usize,
     #[serde(flatten)]
     pub wrong: Wrong,
+    /// Labels that an answer was against, and the from-scratch checker too.
+    pub wrong_labels: Wrong,
     pub timed: Option<Timed>,
 }
 
@@ -37,6 +39,21 @@ pub struct Wrong {
     pub count: usize,
     /// The first few.
     examples: Vec<String>,
+}
+
+/// An answer whose kinds its label doesn't allow.
+pub struct Dispute<'a> {
+    pub event: &'a Event,
+    pub answer: &'a Answer,
+    pub label: Label,
+}
+
+/// What the from-scratch checker says of a [`Dispute`].
+#[derive(Clone, Debug, PartialEq)]
+pub enum Ruling {
+    WrongAnswer(String),
+    WrongLabel,
+    Undecided,
 }
 
 impl Wrong {
@@ -118,7 +135,15 @@ impl Checked {
         }
     }
 
-    pub fn add_labels(&mut self, network: &Network, events: &[Event], answers: &[Answer]) {
+    /// `decide` gives a ruling on each dispute, in order. Any that it leaves out are undecided.
+    pub fn add_labels<'a>(
+        &mut self,
+        network: &Network,
+        events: &'a [Event],
+        answers: &'a [Answer],
+        decide: impl FnOnce(&[Dispute<'a>]) -> anyhow::Result<Vec<Ruling>>,
+    ) -> anyhow::Result<()> {
+        let mut disputes = Vec::new();
         let upsets = Upsets::new(events, |index| answers[index].position.map(|it| it.0));
         let upsetting = events.iter().zip(answers).filter(|(event, _)| event.upset.is_some());
         let first_upset = upsetting.filter_map(|(_, answer)| answer.position).min();
@@ -126,12 +151,12 @@ impl Checked {
             let label = upsets.label(event, answer.position.map(|it| it.0));
             self.open += usize::from(!label.is_settled());
             if answer.result != Outcome::Unknown && !answer.agrees_with(event, label) {
-                self.wrong.add(network, event, answer, format_args!("its label is {label:?}"));
+                disputes.push(Dispute { event, answer, label });
             }
             let Some(first) = &answer.turned_down else { continue };
             let label = upsets.label(event, first.judged_on.map(|it| it.next().0));
             if !first.agrees_with(event, label) {
-                self.wrong.add(network, event, first, format_args!("its label was {label:?}"));
+                disputes.push(Dispute { event, answer: first, label });
             } else if answer.position.is_some_and(|at| first_upset.is_none_or(|it| at < it))
                 && answer.result != Outcome::Unknown
                 && answer.has_wavered()
@@ -140,6 +165,27 @@ impl Checked {
                 self.wrong.add(network, event, answer, why);
             }
         }
+        // No checker bears out a refusal, or a fault that is taken for unexpected.
+        let is_about_kinds = |it: &Dispute| {
+            it.answer.result != Outcome::Refused && !it.label.allows(&it.answer.kinds())
+        };
+        let (disputes, others): (Vec<_>, Vec<_>) = disputes.into_iter().partition(is_about_kinds);
+        for Dispute { event, answer, label } in others {
+            self.wrong.add(network, event, answer, format_args!("its label is {label:?}"));
+        }
+        let rulings = if disputes.is_empty() { Vec::new() } else { decide(&disputes)? };
+        let rulings = rulings.into_iter().chain(std::iter::repeat(Ruling::Undecided));
+        for (Dispute { event, answer, label }, ruling) in disputes.into_iter().zip(rulings) {
+            let (side, why) = match ruling {
+                Ruling::WrongAnswer(why) => (&mut self.wrong, why),
+                Ruling::WrongLabel => {
+                    (&mut self.wrong_labels, "from scratch, the answer is right".into())
+                }
+                Ruling::Undecided => (&mut self.wrong, "it wasn't decided from scratch".into()),
+            };
+            side.add(network, event, answer, format_args!("its label is {label:?}, and {why}"));
+        }
+        Ok(())
     }
 
     /// `unmodelled` counts as an answer, so it is wrong for a change whose packets no such rule matches.
@@ -190,6 +236,11 @@ impl Display for Checked {
             write!(f, "; {} have a label that leaves kinds open", self.open)?;
         }
         write!(f, "; {}", self.wrong)?;
+        let Wrong { count, examples } = &self.wrong_labels;
+        if *count > 0 {
+            write!(f, "\n  {count} right answers have a wrong label")?;
+        }
+        examples.iter().try_for_each(|example| write!(f, "\n  wrong label: {example}"))?;
         self.timed.iter().try_for_each(|timed| write!(f, "\n  {timed}"))
     }
 }
@@ -214,7 +265,7 @@ mod tests {
         let wrong = |answers: &[Answer]| {
             let mut checked = Checked::default();
             checked.add_order(network, &events, answers);
-            checked.add_labels(network, &events, answers);
+            checked.add_labels(network, &events, answers, |_| Ok(Vec::new())).unwrap();
             checked.wrong.count
         };
         let faults = events.iter().filter(|event| !event.kinds.is_empty()).count();
@@ -267,7 +318,7 @@ mod tests {
             first.judged_on = first.position.take();
             answers[7].turned_down = Some(first.into());
             let mut checked = Checked::default();
-            checked.add_labels(workload.network(), &events, &answers);
+            checked.add_labels(workload.network(), &events, &answers, |_| Ok(Vec::new())).unwrap();
             checked.wrong.count > 0
         };
         assert_eq!(Vec::from_iter((0..8).filter(|&cut| !is_wrong_on(cut))), [2, 3]);

@@ -124,11 +124,12 @@ pub fn run(args: &Args, subject: &Subject, printer: &mut Printer) -> anyhow::Res
     checked.add_cablings(cablings, &edited);
     checked.add_unmodelled(subject, events, &answers)?;
     checked.add_order(network, events, &answers);
-    checked.add_labels(network, events, &answers);
+    let mut rechecker = Rechecker::new(subject, args);
+    checked.add_labels(network, events, &answers, |it| rechecker.rule_on(it, events, &answers))?;
     publish_check(printer, &checked)?;
     // A step that is stuck keeps its memory, and may go on taking more.
     if args.recheck > 0 && under_way.is_none() {
-        let rechecked = Rechecker::new(subject, args).run(events, &answers, args.recheck)?;
+        let rechecked = rechecker.run(events, &answers, args.recheck)?;
         publish_recheck(printer, &rechecked)?;
     }
     Ok(())

@@ -1,12 +1,13 @@
 //! Decides the drawn verdicts, the cheapest ways first, since the dearer ones may never end.
 
 use super::{Rechecked, Sort};
+use crate::commands::measure::bench::check::Ruling;
 use crate::commands::measure::bench::samples::{named_by, some_header};
 use crate::commands::measure::bench::unmodelled;
 use crate::commands::measure::drive::Answer;
 use hopcheck_model::{Header, Kind, Outcome, Step, Violation};
 use hopcheck_oracle::Oracle;
-use hopcheck_workload::Event;
+use hopcheck_workload::{Event, Label};
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rayon::prelude::*;
@@ -116,6 +117,18 @@ impl Case {
         match findings.iter().find(|finding| !self.said().contains(&finding.kind)) {
             Some(finding) => Err(format!("from scratch, {header:?} has a new {}", finding.kind)),
             None => Ok(()),
+        }
+    }
+
+    /// For an answer that the label doesn't allow.
+    pub fn rule_on(&self, label: Label) -> Ruling {
+        match self.confirm().and_then(|()| self.decide()) {
+            Err(why) => Ruling::WrongAnswer(why),
+            // The witnesses alone refute a label that lacks their kinds.
+            Ok(is_whole) if is_whole || label.kinds.iter().all(|it| self.said().contains(it)) => {
+                Ruling::WrongLabel
+            }
+            Ok(_) => Ruling::Undecided,
         }
     }
 

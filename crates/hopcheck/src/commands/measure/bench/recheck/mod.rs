@@ -6,7 +6,7 @@
 mod decide;
 
 use super::Args;
-use super::check::Wrong;
+use super::check::{Dispute, Ruling, Wrong};
 use super::rig::POLL;
 use super::unmodelled::Rules;
 use super::usage::resident_bytes;
@@ -42,6 +42,8 @@ const SHARES: [(Sort, usize); 5] = [
 /// Besides those, in percent of the count: verdicts that an unmodelled rule may bear on, and first
 /// verdicts of a gate that then found other kinds.
 const EXTRA_SHARE: usize = 25;
+/// Each holds on to tables, and with more than this the run has failed whoever is wrong.
+const MOST_DISPUTES: usize = 1000;
 
 /// The verdicts that were decided again over all headers, and those that were given up.
 #[derive(Default, Serialize)]
@@ -127,6 +129,48 @@ impl<'a> Rechecker<'a> {
         Ok(self.oracle.insert(oracle))
     }
 
+    /// Decides the first disputes, each on its own cut. Call it before [`Self::run`] takes in the wave.
+    pub fn rule_on(
+        &mut self,
+        disputes: &[Dispute],
+        events: &[Event],
+        answers: &[Answer],
+    ) -> anyhow::Result<Vec<Ruling>> {
+        let mut order = Vec::from_iter(events.iter().zip(answers));
+        keep_known_order(&mut order, |it| it.1);
+        let place_of = |answer: &Answer| {
+            let at = answer.position.or(answer.judged_on.map(|it| it.next()))?;
+            let place = order.partition_point(|it| it.1.position < Some(at));
+            let follows =
+                order.last().is_some_and(|it| it.1.position.map(|it| it.next()) == Some(at));
+            (place < order.len() || follows).then_some(place)
+        };
+        let disputes = &disputes[..disputes.len().min(MOST_DISPUTES)];
+        let places = disputes
+            .iter()
+            .enumerate()
+            .filter_map(|(index, it)| Some((place_of(it.answer)?, index)));
+        let mut places = Vec::from_iter(places);
+        places.sort_unstable();
+        let (mut oracle, mut loaded, mut cases) = (self.before_wave()?.clone(), 0, Vec::new());
+        for (place, index) in places {
+            let passed = &order[std::mem::replace(&mut loaded, place)..place];
+            oracle.load_all(passed.par_iter().map(|it| it.0.change.clone()).collect());
+            let Dispute { event, answer, label } = disputes[index];
+            let (before, event, answer) = (oracle.clone(), event.clone(), answer.clone());
+            cases.push((index, label, Case { before, event, answer, sort: None, is_open: false }));
+        }
+        let _spinner = progress::spinner("deciding disputed answers from scratch");
+        let rulings = Arc::new(Mutex::new(vec![Ruling::Undecided; disputes.len()]));
+        let shared = rulings.clone();
+        let rule = move |(index, label, case): (usize, Label, Case)| {
+            let ruling = case.rule_on(label);
+            shared.lock()[index] = ruling;
+        };
+        self.ends_within_limits(move || cases.into_par_iter().for_each(rule), || {});
+        Ok(rulings.lock().clone())
+    }
+
     /// Goes through the changes in the service's order, as far as that order is known.
     pub fn run<'w>(
         &mut self,
@@ -148,15 +192,7 @@ impl<'a> Rechecker<'a> {
         };
         let labelled = events.iter().zip(answers).zip(labels(events, answers));
         let mut order: Vec<_> = labelled.map(sorted).collect();
-        order.retain(|it| it.answer.position.is_some());
-        order.par_sort_unstable_by_key(|it| it.answer.position);
-        if order.len() < events.len() {
-            let position = |answer: &Answer| answer.position.unwrap_or_default().0;
-            let gap = order
-                .windows(2)
-                .position(|it| position(it[0].answer) + 1 != position(it[1].answer));
-            order.truncate(gap.unwrap_or(order.len()));
-        }
+        keep_known_order(&mut order, |it| it.answer);
         let mut tally = Rechecked::default();
         for &AnsweredChange { event, answer, .. } in &order {
             self.cut[event.change.switch.index()] = event.change.seq;
@@ -170,24 +206,30 @@ impl<'a> Rechecker<'a> {
         Ok(Rechecked { seconds: start.elapsed().as_secs_f64(), ..tally })
     }
 
-    /// The checker can't be interrupted, so past a limit it is left running until the process ends.
     fn within_limits(&self, cases: Vec<Case>, budget: Budget, tally: Rechecked) -> Rechecked {
         let bar = progress::bar("deciding again from scratch", budget.count as u64);
-        let (start, most_bytes) = (Instant::now(), resident_bytes() + self.most_bytes);
-        let (tally, (alive, ended)) = (Arc::new(Mutex::new(tally)), mpsc::channel::<()>());
+        let tally = Arc::new(Mutex::new(tally));
         let shared = tally.clone();
+        let show = || bar.set_position(tally.lock().count as u64);
+        let has_ended = self.ends_within_limits(move || decide_all(cases, budget, &shared), show);
+        Rechecked { cut_short: !has_ended, ..std::mem::take(&mut tally.lock()) }
+    }
+
+    /// The checker can't be interrupted, so past a limit it is left running until the process ends.
+    fn ends_within_limits(&self, work: impl FnOnce() + Send + 'static, show: impl Fn()) -> bool {
+        let (start, most_bytes) = (Instant::now(), resident_bytes() + self.most_bytes);
+        let (alive, ended) = mpsc::channel::<()>();
         std::thread::spawn(move || {
-            decide_all(cases, budget, &shared);
+            work();
             drop(alive);
         });
         while ended.recv_timeout(POLL) == Err(RecvTimeoutError::Timeout) {
-            let mut tally = tally.lock();
-            bar.set_position(tally.count as u64);
+            show();
             if start.elapsed() > self.most_time || resident_bytes() > most_bytes {
-                return Rechecked { cut_short: true, ..std::mem::take(&mut tally) };
+                return false;
             }
         }
-        std::mem::take(&mut tally.lock())
+        true
     }
 
     fn has_seqs_of_cut(&self, answer: &Answer) -> bool {
@@ -232,6 +274,18 @@ impl<'a> Rechecker<'a> {
             }
         }
         Ok(cases)
+    }
+}
+
+/// Puts changes in the service's order, and leaves out those past any gap in it.
+fn keep_known_order<T: Send>(order: &mut Vec<T>, answer: impl Fn(&T) -> &Answer + Sync) {
+    let all = order.len();
+    order.retain(|it| answer(it).position.is_some());
+    order.par_sort_unstable_by_key(|it| answer(it).position);
+    if order.len() < all {
+        let position = |it| answer(it).position.unwrap_or_default().0;
+        let gap = order.windows(2).position(|it| position(&it[0]) + 1 != position(&it[1]));
+        order.truncate(gap.unwrap_or(order.len()));
     }
 }
 
