@@ -6,6 +6,9 @@
 //! Each step has the whole deadline, from its turn. With one for the file, a retry would spend it on the steps that
 //! are recorded already. After a step that is still undecided then, the rest get `deadline` at once.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 
 use futures::channel::mpsc;

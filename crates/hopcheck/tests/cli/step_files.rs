@@ -129,23 +129,9 @@ fn a_retry_tells_of_the_recorded_steps_behind_one_that_has_been_overwritten() {
     assert_eq!(seqs(&cluster), [2, 1, 0, 0]);
 }
 
-#[test]
-fn each_step_of_a_file_has_the_whole_deadline() {
-    let cluster = Cluster::fabric(&[]);
-    for (switch, gate) in [("tor1", "&if_safe=true"), ("tor2", "")] {
-        let file = String::from_iter((1..=2000).map(|it| line(it, switch, it, &[])));
-        let finishes = |_| {
-            let verdicts = post(&cluster, &format!("changes?deadline_ms=500{gate}"), &file);
-            verdicts.iter().all(|it| it["result"] == "safe")
-        };
-        // A busy machine may take that long over a single step.
-        assert!((0..10).any(finishes), "{switch}");
-    }
-}
-
 /// A busy machine may take any time over a single step, so longer and longer deadlines are tried, with fewer steps.
 #[test]
-fn even_one_that_is_begun_after_a_whole_deadline() {
+fn a_step_passes_that_is_begun_after_a_whole_deadline() {
     let cluster = Cluster::fabric(&[]);
     for (index, gate) in [(0, "if_safe=true"), (1, "if_safe=false")] {
         let (last_seq, mut file) = (|| seqs(&cluster)[index], String::new());
