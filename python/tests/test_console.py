@@ -410,7 +410,13 @@ def test_a_link_to_a_turned_down_change_follows_what_restores_have_kept(
         ops: dict[str, list[Op]] = {}
         for change in healthy_base():
             ops.setdefault(change["switch"], [{"op": "clear"}]).extend(change["ops"])
-        client.submit([{"switch": it, "seq": 5, "resync": True, "ops": ops[it]} for it in ops])
+        now_us = time.time_ns() // 1000
+        client.submit(
+            [
+                {"switch": it, "seq": 5, "resync": True, "time_us": now_us, "ops": ops[it]}
+                for it in ops
+            ]
+        )
 
     with cluster.running(), Client(cluster.server) as client:
         cluster.load()

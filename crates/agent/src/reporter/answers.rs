@@ -73,6 +73,8 @@ impl Reporter {
 
     /// Gives up the reports under way. The next replaces all that is recorded, and skips any that is held.
     pub fn handle_resync_needed(&mut self) {
+        // The resync is then dated before the backlog, which may be too early to count after a restore.
+        self.may_be_blind |= self.backlog.has_a_change();
         self.installed = self.installed();
         self.installed_with.clear();
         self.behind_us = self.first_under_way_us().or(self.behind_us).or(self.time_us);

@@ -1,6 +1,7 @@
 //! After a restore, a switch is blind until its resync, whatever else is done first.
 
-use hopcheck_cluster::message::{TrustOrder, TrustTerm};
+use hopcheck_cluster::message::{BlindCause, TrustOrder, TrustTerm};
+use hopcheck_model::Op;
 
 use crate::early_intents::declare;
 use crate::world::World;
@@ -43,11 +44,13 @@ fn a_switch_that_the_lost_history_may_have_had_is_added_blind() {
     let add = |name| {
         format!(r#"{{"edits": [{{"op": "add_switch", "switch": "{name}", "transit": true}}]}}"#)
     };
-    let resync = |name| {
-        format!(r#"{{"switch": "{name}", "seq": 1, "resync": true, "ops": [{{"op": "clear"}}]}}"#)
-    };
     world.restore();
-    world.ticks(100);
+    let time_us = world.leader.now_us();
+    let resync = |name| {
+        let line = format!(r#""switch": "{name}", "seq": 1, "time_us": {time_us}"#);
+        format!(r#"{{{line}, "resync": true, "ops": [{{"op": "clear"}}]}}"#)
+    };
+    world.ticks(300);
     world.replace_leader();
     assert_eq!(world.edit(None, &[&add("lost")]), None);
     assert!(is_blind(&world, "lost"));
@@ -86,14 +89,27 @@ fn intents_on_an_empty_base_are_no_new_base() {
     assert!(is_blind(&world, "s1"));
 }
 
-/// Its sender has hung before its first try, so it names no log.
+/// Its sender may have hung before its first try, and an agent's may have a pending value that is lost.
 #[test]
-#[should_panic(expected = "the switch is trusted")]
-fn known_issue_an_untimed_resync_from_before_the_restore_leaves_its_switch_blind() {
-    let (mut world, _) = start(1, &THREE, Some(2));
-    let resync = crate::gate_blind::resync(1);
-    world.restore();
-    world.submit(resync);
-    world.verdict(world.sent.len() - 1);
-    assert!(is_blind(&world, "s1"), "the switch is trusted");
+fn only_a_resync_that_is_dated_after_the_restore_ends_the_blind_spot() {
+    for (is_timed, is_an_agents) in [(false, false), (true, false), (true, true)] {
+        let (mut world, _) = start(1, &THREE, Some(2));
+        let read = |seq, world: &World, is_timed: bool| {
+            let mut resync = crate::gate_blind::resync(seq);
+            resync.time_us = is_timed.then_some(world.leader.now_us() as i64);
+            resync.ops.extend(is_an_agents.then(|| Op::SetInterfaces(Default::default())));
+            resync
+        };
+        let old = read(1, &world, is_timed);
+        world.ticks(300);
+        world.restore();
+        for (resync, stays_blind) in [(old, true), (read(2, &world, true), false)] {
+            world.submit(resync);
+            world.verdict(world.sent.len() - 1);
+            let spots = world.leader.status().blind_spots;
+            let is_blind =
+                spots.iter().any(|it| &*it.switch == "s1" && it.cause == BlindCause::Restored);
+            assert_eq!(is_blind, stays_blind, "timed: {is_timed}, an agent's: {is_an_agents}");
+        }
+    }
 }

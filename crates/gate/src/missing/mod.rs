@@ -118,13 +118,11 @@ impl Missing {
         !self.debts.is_empty() && self.debts.pay(&Payment::of(change, now_us))
     }
 
-    /// The same for what a restore lost. The switch may have been blind since before `restored_us`.
+    /// The same for what a restore lost. Only its date shows that a resync wasn't read before that.
     pub fn mend_restore(&mut self, change: &Change, restored_us: u64) {
-        let earliest_us = self.since_us.max(restored_us).saturating_sub(OLD_RESYNC_US) as i64;
-        // An agent sends its later reports again too.
-        let is_old =
-            change.time_us.is_some_and(|it| it < earliest_us) && !change.is_an_agents_resync();
-        self.is_restored &= !change.may_skip() || is_old;
+        let restored_us = if restored_us > 0 { restored_us } else { self.since_us };
+        let earliest_us = restored_us.saturating_sub(OLD_RESYNC_US) as i64;
+        self.is_restored &= !(change.may_skip() && change.time_us >= Some(earliest_us));
     }
 
     /// The cause that takes most to mend, and the `seq` of a report that would help.

@@ -113,7 +113,8 @@ fn leave_work_unfinished(cluster: &Cluster) {
     ];
     cluster.submit(&change("imported", 1, &premises));
     // Since the restore, it is blind until it has had a resync.
-    let resync = json!({"switch": "gapped", "seq": 1, "resync": true, "ops": [{"op": "clear"}]});
+    let resync = json!({"switch": "gapped", "seq": 1, "resync": true, "ops": [{"op": "clear"}],
+        "time_us": crate::time::now_us()});
     cluster.submit(&resync.to_string()).exits(0);
     cluster.run("submit", &["--atomic", "-"], &change("gapped", 3, &[])).exits(2);
     cluster.run("switch vouch", &["--for=1h", "--reason=a test", "gated"], "").exits(0);

@@ -179,8 +179,8 @@ fn after_a_restore_every_switch_is_blind_until_it_resyncs() {
         let tables = cluster.run("show", &[line["switch"].as_str().unwrap()], "").exits(0).json();
         let mut ops = vec![serde_json::json!({"op": "clear"})];
         ops.extend(tables.iter().flat_map(|it| it["ops"].as_array().unwrap().clone()));
-        let resync =
-            serde_json::json!({"switch": line["switch"], "seq": 5, "resync": true, "ops": ops});
+        let resync = serde_json::json!({"switch": line["switch"], "seq": 5, "resync": true, "ops": ops,
+            "time_us": crate::time::now_us()});
         cluster.submit(&resync.to_string()).exits(0);
         if line["switch"] == "spine1" {
             cluster.stop();

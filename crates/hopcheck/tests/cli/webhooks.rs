@@ -57,7 +57,10 @@ pub fn resync(cluster: &Cluster, switch: &str, more: &str) -> Run {
     let lines = lines.lines().map(|it| it.parse::<Value>().unwrap());
     let own = lines.filter(|it| it["switch"] == switch).map(|it| it["ops"][0].clone());
     let ops = Vec::from_iter([json!({"op": "clear"})].into_iter().chain(own));
-    cluster.submit(&json!({"switch": switch, "seq": 100, "resync": true, "ops": ops}).to_string())
+    let time_us = crate::time::now_us();
+    let resync =
+        json!({"switch": switch, "seq": 100, "resync": true, "time_us": time_us, "ops": ops});
+    cluster.submit(&resync.to_string())
 }
 
 /// spine1 is the last.

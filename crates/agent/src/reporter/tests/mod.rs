@@ -72,6 +72,23 @@ fn after_a_restore_the_resync_skips_what_was_lost() {
 }
 
 #[test]
+fn a_resync_that_is_dated_before_a_backlog_is_followed_by_a_review() {
+    let mut scene = Scene::new();
+    scene.write(added(1));
+    scene.reporter.handle_resync_needed();
+    let mut sent = scene.sent();
+    assert!(sent[0].1.resync && sent[0].1.time_us < Some(scene.now_us));
+    while !sent.is_empty() {
+        sent.drain(..).for_each(|it| assert!(scene.deliver(it)));
+        while let Some((id, change)) = scene.reporter.poll_change() {
+            sent.push((id, change.clone()));
+        }
+    }
+    assert!(scene.reporter.poll_fetch().is_some_and(|it| it.asks_if_blind));
+    assert_eq!(scene.record(), scene.router);
+}
+
+#[test]
 fn a_review_that_falls_due_before_the_first_resync_is_recorded_follows_it() {
     let mut scene = Scene::unreported();
     scene.reporter.handle_review_due();
