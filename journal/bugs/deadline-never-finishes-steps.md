@@ -10,6 +10,6 @@
 
 The first fix left the command and Python to cut the call off after one deadline (the model tester `time5`). They now wait for as long as the gateway works.
 
-**Test.** `each_step_of_a_file_has_the_whole_deadline` in `tests/cli/step_files.rs`. At first it needed 2,000 steps in a row to take under 500 ms each, and failed in CI at a load of 800. It now demands that a step passes which began after a whole deadline had gone by, and that the file's start can be sent again. It fails with one deadline for the file.
+**Test.** `gateway/src/steps/tests.rs`, on a paused clock: 2,000 steps that each take just under the deadline all pass, and one that takes just over it ends the file at once. A first test on real processes needed 2,000 steps in a row to take under 500 ms each, and failed on busy machines. `tests/cli/step_files.rs` still shows over HTTP that a step passes which began after a whole deadline.
 
 **Cost.** A file that makes progress takes longer than its deadline.

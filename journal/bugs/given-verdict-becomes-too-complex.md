@@ -23,3 +23,5 @@ No margin can mend that, since the first replica does no work at all. These were
 | No limit for the steps that a new leader inherits | One that really is too complex would stop its shard for good |
 | Store first whenever a verdict rests on the proof's history | Nearly all do |
 | Log that each verdict was given, out of order, before giving it | It would mend it. It takes a new kind of entry, and one more round of the log for every verdict |
+
+The last was built for 0.9.0, with no new kind of entry: see [Every verdict is stored before it is told](../verdicts-are-stored-first.md).

@@ -29,4 +29,20 @@ They then give the change's position to another, and acknowledge that. No log ca
 | Wait whenever a returning disk has entries that a later term would cut | Every leader that dies under load returns so. Each crash would need an operator |
 | Each start stores a random id, which peers remember, and a node waits if most disks lack the ids that it heard | It tells the runs apart only if most current disks return together. With A alone, all disks read as if A were an old copy with an entry that was never committed, and such a node must catch up by itself |
 
-`an_entry_outlasts_a_run_of_all_nodes_on_older_copies_if_one_disk_with_it_comes_back`, in the simulation's tests, shows the loss and is expected to fail.
+## The erasure is mended
+
+All four ways try to tell this return from an ordinary one, and that isn't needed. A node now keeps **every** entry that a later leader overwrites, in a small file in `set-aside`, synced before the record that drops it. `log lost` lists them.
+An entry can go in two ways, and both are covered: a truncation, and a snapshot that takes the place of the whole log. The second is the likely one here, since old copies may run for long before a disk returns.
+
+| not chosen | why |
+|---|---|
+| Set the whole log aside, by hard links | `log lost` would need no new code. But each crash of a leader under load would pin a whole history on its disk |
+| Keep only the latest such copy | The next crash would erase it |
+
+The file has no names of switches. `log lost` takes them from the log around it, as they were just before the first overwritten step.
+
+**Cost.** A crash of a leader under load leaves a file of its last entries, and three more syncs when it rejoins. A node that [deletes its data to make room](../../docs/storage.md#retention) for the leader's still keeps nothing.
+
+**The loss itself has no fix,** by the argument above: the copies can't be told from a power cut, must go on, and give the position out again.
+
+**Test.** `an_entry_that_a_run_on_older_copies_overwrites_is_set_aside`, in the simulation's tests, takes the place of the expected failure. It demands that the log loses no other entry, and that this one is in the file after a power cut.

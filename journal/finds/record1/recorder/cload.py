@@ -456,6 +456,7 @@ for _ in range(60 * A.timed):
     time.sleep(.5)
 time.sleep(1.5); hard[0] = time.time() + 90; FINAL = {}
 try:
+    rig.whole(120)  # L2 allows two minutes, and a split may be under way
     for k in ('cut', 'status'): FINAL[k] = call(R0, k, k, patience=60)['ans']
     FINAL['cleared'] = call(R0, 'cleared', 'faults', {'cleared': True, 'quick': True}, patience=60)['ans']
     last = FINAL['cut'][0]['position']; FINAL['turned_down'] = []; q = {'turned_down': True, 'limit': 10000}

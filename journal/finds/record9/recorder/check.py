@@ -218,7 +218,8 @@ def check(folder, lie=None):
                     if v.get('position') and i in by_id: ok('D2', by_id[i]['position'] == v['position'], 'acknowledged elsewhere', v)
                     continue
                 if v.get('reason') == 'not_retained': ok('O14', A['retention'] and k == 'plain', 'not retained', q, v); continue
-                if k != 'plain': ok('G4', 'recorded' in v, 'no recorded', v)
+                is_forgotten = A['retention'] and v['result'] == 'refused' and 'retained' in v['reason']
+                if k != 'plain': ok('G4', 'recorded' in v or is_forgotten, 'no recorded', v)
                 def undone(until):
                     """Whether a foreign change through `until` (may have, surely has) replaced what the step wrote."""
                     may = must = False

@@ -433,6 +433,7 @@ for _ in range(60 * A.timed):
     time.sleep(.5)
 time.sleep(1.5); hard[0] = time.time() + 90; FINAL = {}
 try:
+    rig.whole(120)  # L2 allows two minutes, and a split may be under way
     for k in ('cut', 'audit', 'status'): FINAL[k] = call(R0, k, k, patience=60)['ans']
     if (got := call(R0, 'faults', 'faults', tries=1, patience=30))['status'] == 200: FINAL['faults'] = got['ans']
     else: note('slow faults')      # K58, a known bug
