@@ -244,6 +244,7 @@ impl Register {
         moment: &Moment,
         occasion: Option<&Occasion>,
     ) {
+        let was_full = self.open.len() >= MOST_OPEN;
         let standing: BTreeSet<Name> = faults.iter().map(id_of).collect();
         let is_gone = |(id, record): &(&Name, &Record)| {
             let fault = &record.tracked.fault;
@@ -251,7 +252,11 @@ impl Register {
         };
         let gone = Vec::from_iter(self.open.iter().filter(is_gone).map(|(id, _)| id.clone()));
         gone.iter().for_each(|id| self.clear(id, moment));
+        let by_now = before(moment.position, moment.unix_ms);
         for fault in faults {
+            // It may have stood all along, and had no room.
+            let may_be_old = was_full && !self.is_open(&id_of(fault));
+            let (moment, occasion) = if may_be_old { (&by_now, None) } else { (moment, occasion) };
             if let Some(record) = self.sight(fault, moment, occasion) {
                 record.tracked.fault = fault.clone();
             }
@@ -309,4 +314,17 @@ impl Record {
 fn ranked(mut faults: Vec<TrackedFault>) -> Vec<TrackedFault> {
     faults.sort_by_key(|fault| std::cmp::Reverse(fault.blast.map(|blast| blast.rank())));
     faults
+}
+
+#[test]
+fn a_fault_that_had_no_room_is_not_blamed_on_the_repair_that_makes_some() {
+    let witness = r#"{"kind": "loop", "paths": [], "header": {"vrf": "default", "dst": "10.0.0.1",
+        "src": "0.0.0.0", "proto": 0, "sport": 0, "dport": 0, "dscp": 0}}"#;
+    let fault = |it: usize| Fault::new(serde_json::from_str(witness).unwrap(), it.to_string());
+    let (faults, mut register) = (Vec::from_iter((0..=MOST_OPEN).map(fault)), Register::default());
+    let at = |position| Moment { position: Position(position), ..Moment::default() };
+    register.take_audit(&faults, &[], &at(1), None);
+    register.take_audit(&faults[1..], &[], &at(2), None);
+    let opened = |index: usize| register.open[&id_of(&faults[index])].tracked.opened.clone();
+    assert_eq!([opened(1), opened(MOST_OPEN)], [at(1), before(Position(2), 0)]);
 }
