@@ -1,7 +1,7 @@
 //! A refusal and its blind spot begin together and end for good, wherever a leader fails and however
 //! late a copy comes.
 
-use hopcheck_cluster::message::{Answer, Refused, RefusedReport, Submission, ToLeader};
+use hopcheck_cluster::message::{Answer, BlindCause, Refused, RefusedReport, Submission, ToLeader};
 use hopcheck_model::{Change, Op, Outcome, Seq, SwitchId, Verdict, VrfId};
 
 use crate::gate_queue::{empty, ring_world, route, run_with_stall};
@@ -19,8 +19,19 @@ fn is_blind(world: &World) -> bool {
     world.leader.status().blind_spots.iter().any(|it| &*it.switch == "s1")
 }
 
+/// It is blind, and not just for being a source that has fallen silent.
+fn lacks_a_report(world: &World) -> bool {
+    let spots = world.leader.status().blind_spots;
+    spots.iter().any(|it| &*it.switch == "s1" && it.cause != BlindCause::Stale)
+}
+
 fn resync(seq: u64) -> Change {
     Change { resync: true, ..Change::new(SwitchId(1), Seq(seq), vec![Op::Clear]) }
+}
+
+/// After a restore only a timed one counts.
+fn resync_after(world: &World, is_restored: bool, seq: u64) -> Change {
+    Change { time_us: is_restored.then_some(world.leader.now_us() as i64), ..resync(seq) }
 }
 
 /// Sends a report, and replaces the leader when only so many of its entries are committed.
@@ -77,10 +88,11 @@ fn a_resync_ends_a_blind_spot_wherever_the_leader_fails() {
                 world.report("s1", 1, &[&forked("10.0.3.0/25")]);
             }
             assert!(is_blind(&world));
-            assert!(across_failover(&mut world, resync(2), kept).position.is_some());
-            assert!(!is_blind(&world), "{is_restored}, with {kept} entries");
+            let resync = resync_after(&world, is_restored, 2);
+            assert!(across_failover(&mut world, resync, kept).position.is_some());
+            assert!(!lacks_a_report(&world), "{is_restored}, with {kept} entries");
             world.replace_leader();
-            assert!(!is_blind(&world));
+            assert!(!lacks_a_report(&world));
         }
     }
 }
@@ -92,7 +104,7 @@ fn a_new_leader_takes_no_earlier_step_for_a_cure() {
         let mut world = ring_world();
         world.pause_verifiers(true);
         let host = |seq| route(1, seq, "10.0.8.1", "host");
-        [resync(1), host(2), empty(1, 3, &[])].into_iter().for_each(|it| world.submit(it));
+        [resync_after(&world, is_restored, 1), host(2), empty(1, 3, &[])].into_iter().for_each(|it| world.submit(it));
         world.run_until("they are committed", |it| it.leader.committed().0 == 3);
         if is_restored {
             world.restore();
@@ -103,7 +115,7 @@ fn a_new_leader_takes_no_earlier_step_for_a_cure() {
         for _ in 0..2 {
             world.ticks(20);
             world.replace_leader();
-            assert!(is_blind(&world), "{is_restored}");
+            assert!(lacks_a_report(&world), "{is_restored}");
         }
     }
 }

@@ -308,9 +308,11 @@ fn storm(hold_up: fn(&mut World)) -> World {
     hold_up(&mut world);
     world.pause_verifiers(false);
     world.ticks(80);
-    let answered = world.sent.iter().filter(|it| !it.1.is_empty()).count() as u64;
-    assert!((1..CHANGES * 3 / 4).contains(&answered), "{answered}");
+    let judged = CHANGES - world.leader.status().lag;
+    assert!((1..CHANGES * 3 / 4).contains(&judged), "{judged}");
     // Storing may itself wait for the replica, as it does for a weighing.
+    world.run_until("all are judged", |it| it.leader.status().lag == 0);
+    world.log_is_stalled = false;
     world.run_until("all are answered", World::is_answered);
     world
 }

@@ -377,3 +377,43 @@ impl Drop for Rechecker<'_> {
         std::thread::spawn(move || drop(oracle));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commands::measure::bench::check::Checked;
+    use clap::Parser;
+    use hopcheck_model::{Kind, Position, Verdict};
+    use hopcheck_workload::{Scenario, Shape, Spec, Workload};
+
+    #[test]
+    fn each_dispute_is_decided_on_its_own_cut_against_the_answer_or_the_label() {
+        #[derive(Parser)]
+        struct Line {
+            #[command(flatten)]
+            args: Args,
+        }
+        let spec = Spec { shape: Shape::Larkspur, scale: 0.0, seed: 1 };
+        let workload = Workload::new(spec);
+        let scenario = Scenario { rate: 400.0, broad: 0.0, faults: 0.1, ..Scenario::wave(0.2) };
+        let mut events = workload.wave().run(&scenario);
+        let subject = Subject::Generated { workload, spec, intents: 0 };
+        let mut rechecker = Rechecker::new(&subject, &Line::parse_from(["bench", "larkspur"]).args);
+        let mut oracle = rechecker.before_wave().unwrap().clone();
+        let judge = |(at, event): (u64, &Event)| {
+            Answer::from(Verdict::of_step(Position(at), oracle.judge(&event.change.clone().into())))
+        };
+        let mut answers = Vec::from_iter((1..).zip(&events).map(judge));
+
+        let faults = Vec::from_iter((0..events.len()).filter(|&it| !events[it].kinds.is_empty()));
+        let safe = events.iter().rposition(|it| it.kinds.is_empty()).unwrap();
+        (events[faults[0]].kinds, events[safe].kinds) = (&[], &[Kind::Loop]);
+        let missed = &mut answers[faults[1]];
+        *missed = Answer { result: Outcome::Safe, position: missed.position, ..Answer::default() };
+        let mut checked = Checked::default();
+        let decide = |disputes: &[Dispute]| rechecker.rule_on(disputes, &events, &answers);
+        checked.add_labels(subject.network(), &events, &answers, decide).unwrap();
+        assert_eq!((checked.wrong.count, checked.wrong_labels.count), (1, 2), "{checked}");
+        assert!(checked.to_string().contains("these kinds are new too"), "{checked}");
+    }
+}
