@@ -104,7 +104,9 @@ fn a_new_leader_takes_no_earlier_step_for_a_cure() {
         let mut world = ring_world();
         world.pause_verifiers(true);
         let host = |seq| route(1, seq, "10.0.8.1", "host");
-        [resync_after(&world, is_restored, 1), host(2), empty(1, 3, &[])].into_iter().for_each(|it| world.submit(it));
+        [resync_after(&world, is_restored, 1), host(2), empty(1, 3, &[])]
+            .into_iter()
+            .for_each(|it| world.submit(it));
         world.run_until("they are committed", |it| it.leader.committed().0 == 3);
         if is_restored {
             world.restore();

@@ -264,3 +264,46 @@ fn what_a_restore_lost_is_listed_from_the_data_that_was_set_aside() {
     eventually("it is redundant", || (cluster.status()["redundant"] == true).then_some(()));
     assert_eq!(lost_in(&cluster, &format!("{leader}/log/set-aside")), second_step());
 }
+
+#[test]
+fn a_change_that_a_later_leader_overwrites_is_listed_with_a_waiver_for_what_it_expected() {
+    let mut cluster = Cluster::fabric(&[]);
+    let is_whole = |it: &Cluster| (it.status()["redundant"] == true).then_some(());
+    let lists =
+        |lines: Vec<Value>, line: &Value| lines.into_iter().find(|it| it["changes"][0] == *line);
+    let expect = json!([{"kind": "black_hole", "match": {"dst": "10.9.0.0/16"}}]);
+    cluster.submit(&change("tor1", 1, &[])).exits(0);
+    // A leader that is left alone takes a change only until it notices that.
+    let mut seqs = 2..;
+    let (leader, line) = eventually("a leader alone has stored a change", || {
+        eventually("it is whole", || is_whole(&cluster));
+        let line = json!({"switch": "tor1", "seq": seqs.next(), "ops": [], "expect": expect});
+        let leader = cluster.leader();
+        LOGS.iter().filter(|it| **it != leader).for_each(|it| cluster.signal(it, Signal::SIGSTOP));
+        crate::late_copies::post(&cluster, "changes?deadline_ms=500", &line.to_string());
+        LOGS.iter().for_each(|name| cluster.kill(name));
+        let is_stored = lists(lost_in(&cluster, &format!("{leader}/log")), &line).is_some();
+        if is_stored {
+            let folder = cluster.folder().join(&leader);
+            fs::rename(&folder, folder.with_extension("new")).unwrap();
+        }
+        LOGS.iter().for_each(|name| cluster.restart(name));
+        is_stored.then_some((leader, line))
+    });
+    eventually("the others have gone on", || is_whole(&cluster));
+    cluster.kill(&leader);
+    put_back(&cluster, &[&leader]);
+    cluster.restart(&leader);
+
+    let aside = format!("{leader}/log/set-aside");
+    let list = |more: &[&str]| {
+        Run::new(&cluster.folder(), &[&["log", "lost", &aside, "--after=0"], more].concat(), "")
+    };
+    let lost = eventually("it is listed", || lists(list(&["--json"]).json(), &line));
+    assert_eq!(lost["overwritten"], true);
+    let text = list(&[]).exits(0).stdout;
+    let waive = text.lines().find_map(|it| it.strip_prefix("hopcheck waive ")).expect(&text);
+    let options = Vec::from_iter(waive.split(' ').take(3).map(|it| it.trim_matches('\'')));
+    cluster.run("waive", &[&options[..], &["--reason=lost"]].concat(), "").exits(0);
+    assert!(cluster.run("waivers", &[], "").exits(0).stdout.contains("10.9.0.0/16"));
+}
