@@ -38,9 +38,9 @@ use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{Network, Position};
 
 pub use alerts::{
-    Addressee, Listed, Notification, Outbox, Situation, awaits_a_resync, is_alertmanager,
+    Addressee, Listed, Notification, Outbox, Situation, is_alertmanager,
 };
-pub use pages::{Conditions, Errand, Loss, Pages, Paging, earlier};
+pub use pages::{Conditions, Errand, Loss, LostAlert, Pages, Paging, earlier};
 pub use register::Register;
 pub use tracker::{Limits, Tracker};
 

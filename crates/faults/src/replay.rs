@@ -150,6 +150,16 @@ pub(crate) fn is_mended_by(
     Ok(mended.iter().any(|it| it.probe.stands(&it.header, &cut.oracle)))
 }
 
+/// The tables at a position, as far as the probes' headers can meet them.
+pub(crate) fn tables_for(ledger: &Ledger, at: Position, probes: &[Probe]) -> Result<Oracle, Error> {
+    let network = network_of(ledger)?;
+    let all = probes.iter().enumerate().filter_map(|(index, probe)| {
+        let header = probe.header.resolve(&network)?;
+        Some(Followed { index, probe, header, from: at, stands: true, life: Life::default() })
+    });
+    Ok(Cut::read(ledger, at, &Vec::from_iter(all))?.oracle)
+}
+
 struct Followed<'a> {
     index: usize,
     probe: &'a Probe,

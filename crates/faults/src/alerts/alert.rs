@@ -1,15 +1,16 @@
 //! One alert, in Alertmanager's words.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::fmt;
 
 use hopcheck_model::{Kind, Name, NamedHeader, Position, TrackedFault, Unmodelled};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 
 use crate::pages::Loss;
 
 pub(crate) const SHOWN_ADDRESSES: usize = 8;
 pub(super) const CLUSTER: &str = "cluster";
+pub(super) const SERIAL: &str = "serial";
 const SHOWN_RULES: usize = 8;
 const FAULT: &str = "HopcheckFault";
 const BLIND_SPOT: &str = "HopcheckBlindSpot";
@@ -17,13 +18,15 @@ const UNMODELLED: &str = "HopcheckUnmodelled";
 const TRIAL: &str = "HopcheckTest";
 const UNCHECKED: &str = "HopcheckUnchecked";
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Alert {
     /// They name the alert, so they hold nothing that changes while it fires.
     pub labels: BTreeMap<String, String>,
-    /// One more label, which is kept apart since it is no part of the fingerprint.
+    /// Two more labels, which it gets as it begins to fire. Releases up to 0.8.0 gave no serial.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub serial: Option<Serial>,
     pub annotations: BTreeMap<String, String>,
     pub starts_ms: u64,
     /// The step that it blames.
@@ -33,6 +36,30 @@ pub(crate) struct Alert {
     /// What 0.6.0 had in place of that.
     #[serde(default, skip_serializing)]
     pub losses: Vec<Witnessed>,
+    /// Only a lost log speaks for it, so this log's own alert for its destinations may take its place.
+    #[serde(skip)]
+    pub is_inherited: bool,
+}
+
+/// No two alerts share one, even in logs that a restore has parted. So no post about one, however late, can
+/// replace or resolve another.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Serial {
+    pub generation: u64,
+    pub number: u64,
+}
+
+impl Serial {
+    pub fn parse(text: &str) -> Option<Self> {
+        let (generation, number) = text.split_once('-')?;
+        Some(Self { generation: generation.parse().ok()?, number: number.parse().ok()? })
+    }
+}
+
+impl fmt::Display for Serial {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{}", self.generation, self.number)
+    }
 }
 
 /// A header that is lost, and lines of changes that take its step back.
@@ -79,6 +106,17 @@ impl Alert {
         self.labels.contains_key("position")
     }
 
+    /// For the prefixes that a lost log owed in a VRF which the restored network lacks.
+    pub fn of_missing_vrf(vrf: &str, loss: Loss, since_ms: u64) -> Self {
+        let summary = format!("the restored network lacks the VRF {vrf}, which had lost destinations");
+        let mut alert = Self::new(FAULT, "critical", &summary, since_ms);
+        alert.labels.insert("fault".into(), digest(&summary));
+        alert.labels.insert("kind".into(), Kind::BlackHole.to_string());
+        let shown = loss.prefixes.values().flatten().take(SHOWN_ADDRESSES).map(ToString::to_string);
+        alert.annotations.insert("destinations".into(), Vec::from_iter(shown).join(", "));
+        Self { loss: Some(loss), is_inherited: true, ..alert }
+    }
+
     pub fn of_blind_spot(switch: &str, why: &str, since_ms: u64) -> Self {
         let summary = format!("the tables of {switch} aren't known");
         let mut alert = Self::new(BLIND_SPOT, "critical", &summary, since_ms);
@@ -91,9 +129,7 @@ impl Alert {
     pub fn of_unmodelled(switch: &str, rules: &[&Unmodelled], since_ms: u64) -> Self {
         let summary = format!("{switch} has rules that can't be checked, and may lose traffic");
         let mut alert = Self::new(UNMODELLED, "warning", &summary, since_ms);
-        let whole = serde_json::to_vec(rules).expect("they are plain data");
-        let digest = format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&whole));
-        alert.labels.extend([("switch".into(), switch.into()), ("rules".into(), digest)]);
+        alert.labels.extend([("switch".into(), switch.into()), ("rules".into(), digest(&rules))]);
         let shown = rules.iter().take(SHOWN_RULES).map(|it| format!("{} ({})", it.id, it.why));
         let more = rules.len().checked_sub(SHOWN_RULES).filter(|&it| it > 0);
         let shown = Vec::from_iter(shown.chain(more.map(|it| format!("and {it} more"))));
@@ -133,8 +169,7 @@ impl Alert {
         let labels =
             [("alertname", name), ("severity", severity)].map(|(a, b)| (a.into(), b.into()));
         let annotations = [("summary".into(), summary.into())].into();
-        let (cluster, position, loss, losses) = Default::default();
-        Self { labels: labels.into(), cluster, annotations, starts_ms, position, loss, losses }
+        Self { labels: labels.into(), annotations, starts_ms, ..Self::default() }
     }
 
     /// Alerts are grouped by it.
@@ -151,18 +186,21 @@ impl Alert {
     /// Whether it sends its reader to another cause or rule, or to other destinations.
     pub fn says_more_than(&self, older: &Self) -> bool {
         let differs = |key: &str| self.annotations.get(key) != older.annotations.get(key);
-        differs("blame") || differs("suspected") || differs("summary") || !self.names_as(older)
+        ["blame", "suspected", "summary"].into_iter().any(differs) || !self.names_as(older)
     }
 
-    pub fn names_as(&self, other: &Self) -> bool {
-        BTreeSet::from_iter(self.named()) == BTreeSet::from_iter(other.named())
+    fn names_as(&self, other: &Self) -> bool {
+        self.names_all_of(other) && other.names_all_of(self)
     }
 
-    /// Their beginnings can't tell, since an Alertmanager keeps the first of two that overlap.
-    pub fn is_the_outage_of(&self, other: &Self) -> bool {
-        self.annotations.get("opened") == other.annotations.get("opened")
-            && self.names_as(other)
-            && self.loss == other.loss
+    pub fn names_all_of(&self, other: &Self) -> bool {
+        other.named().all(|own| self.named().any(|it| it == own))
+    }
+
+    /// Whether their labels differ in nothing but a fault's root cause.
+    pub fn is_of_the_sort_of(&self, other: &Self) -> bool {
+        let is_of_sort = |it: &(&String, _)| it.0 != "fault" && it.0 != "position";
+        self.labels.iter().filter(is_of_sort).eq(other.labels.iter().filter(is_of_sort))
     }
 
     pub fn summary(&self) -> &str {
@@ -171,10 +209,6 @@ impl Alert {
 
     pub fn is_critical(&self) -> bool {
         self.labels.get("severity").is_some_and(|it| it == "critical")
-    }
-
-    pub fn is_graver_than(&self, other: &Self) -> bool {
-        self.is_critical() && !other.is_critical()
     }
 
     /// Its destinations, as witnesses word them.
@@ -194,21 +228,31 @@ impl Alert {
     /// As they are posted. An Alertmanager knows it by all of them.
     pub fn all_labels(&self) -> BTreeMap<String, String> {
         let cluster = self.cluster.clone().map(|it| (CLUSTER.into(), it));
-        self.labels.clone().into_iter().chain(cluster).collect()
+        let serial = self.serial.map(|it| (SERIAL.into(), it.to_string()));
+        self.labels.clone().into_iter().chain(cluster).chain(serial).collect()
     }
 
-    pub fn is_labelled_as(&self, other: &Self) -> bool {
-        self.all_labels() == other.all_labels()
+    /// Tells it from all others that an outbox ever has.
+    pub fn id(&self) -> String {
+        self.serial.map_or_else(|| digest(&self.all_labels()), |it| it.to_string())
     }
 
-    /// Follows from the labels. For the first alert of a root cause, it is that cause's id.
+    /// Stays the same for as long as it has a reason to fire.
+    pub fn reason(&self) -> String {
+        digest(&self.labels)
+    }
+
+    /// By which a plain receiver may know it. One with no serial keeps what its release gave it.
     pub fn fingerprint(&self) -> String {
-        match self.fault().filter(|_| !self.is_apart()) {
-            Some(id) => id.into(),
-            None => format!(
-                "{:016x}",
-                xxhash_rust::xxh3::xxh3_64(json!(self.labels).to_string().as_bytes())
-            ),
+        match (self.serial, self.fault().filter(|_| !self.is_apart())) {
+            (Some(_), _) => digest(&self.all_labels()),
+            (None, Some(id)) => id.into(),
+            (None, None) => self.reason(),
         }
     }
+}
+
+fn digest(value: &impl Serialize) -> String {
+    let json = serde_json::to_vec(value).expect("it is plain data");
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&json))
 }

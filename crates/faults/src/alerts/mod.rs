@@ -5,6 +5,7 @@
 mod alert;
 mod blind;
 mod earlier;
+mod listing;
 mod notification;
 mod restore;
 mod situation;
@@ -12,16 +13,17 @@ mod situation;
 mod tests;
 mod webhook;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::mem::{replace, take};
 
-use hopcheck_model::{Moment, Position};
+use hopcheck_model::{Moment, Name, Position};
 use serde::{Deserialize, Serialize};
 
+use self::alert::Serial;
 pub(crate) use self::alert::{Alert, SHOWN_ADDRESSES};
 use self::blind::Sightings;
 pub use self::notification::{Listed, Notification, is_alertmanager};
-pub use self::restore::awaits_a_resync;
-use self::restore::{Hold, Resync};
+use self::restore::Resync;
 pub use self::situation::Situation;
 use self::webhook::Webhook;
 use crate::register::Register;
@@ -44,6 +46,8 @@ pub struct Outbox {
     updated_ms: u64,
     /// What that was when it left each earlier generation.
     kept_ms: BTreeMap<u64, u64>,
+    /// How many alerts this log has begun in each generation.
+    serials: BTreeMap<u64, u64>,
     /// For the alerts that begin from now on.
     #[serde(skip)]
     cluster: Option<String>,
@@ -55,6 +59,9 @@ pub struct Outbox {
     /// By URL.
     webhooks: BTreeMap<String, Webhook>,
     blind: Sightings,
+    /// The switches whose unmodelled rules may still be a backup's, each with where it had resynced.
+    #[serde(skip)]
+    unsynced: BTreeMap<Name, Option<Position>>,
     /// When this leader began to update it.
     #[serde(skip)]
     led_ms: Option<u64>,
@@ -63,19 +70,21 @@ pub struct Outbox {
     unchecked_ms: Option<u64>,
 }
 
-/// By fingerprint.
+/// By [`Alert::id`].
 type Firing = BTreeMap<String, Entry>;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 struct Entry {
     alert: Alert,
+    /// The [`Alert::reason`] of this log's own that it goes on for.
+    reason: Option<String>,
     /// Since when it has had no reason to fire, and where that was seen.
     over: Option<(u64, Position)>,
-    /// It fired in a part of the log that is lost, and hasn't again.
-    #[serde(default)]
+    /// It fired before a restore, and this log has yet to find all that it names, or that it is over.
     is_lost: bool,
-    #[serde(default)]
-    held: Option<Hold>,
+    /// Its webhooks may have heard of its end since, so it isn't posted.
+    is_quiet: bool,
 }
 
 /// A webhook that is in the settings, or `is_former` and still owed something.
@@ -84,8 +93,12 @@ pub struct Addressee<'a> {
     pub is_former: bool,
     /// How many alerts' beginnings and ends it has yet to take.
     pub owed: usize,
-    /// It is to be asked which alerts it has. See [`Outbox::handle_listed`].
+    /// It may have alerts of a lost log, so it is to be [listed](Outbox::begin_listing) before any post.
     pub must_be_listed: bool,
+    /// A listing could show that it has dropped an alert, or kept one that is over.
+    pub wants_listing: bool,
+    /// How many alerts it keeps dropping, although it takes their posts.
+    pub dropped: usize,
     /// It has taken a post.
     pub is_proved: bool,
 }
@@ -103,7 +116,7 @@ impl Outbox {
     /// Whether storing it would change anything.
     pub fn has_news_for(&self, older: &Self) -> bool {
         fn brief<'a>((key, entry): (&'a String, &'a Entry)) -> impl PartialEq + use<'a> {
-            (key, entry.is_lost, entry.held.is_some(), &entry.alert.loss)
+            (key, &entry.reason, entry.is_lost, entry.is_quiet, &entry.alert.loss)
         }
         let mut pairs = self.webhooks.values().zip(older.webhooks.values());
         self.generation != older.generation
@@ -120,6 +133,8 @@ impl Outbox {
             is_former: it.left_ms.is_some(),
             owed: it.owed(&self.alerts),
             must_be_listed: it.must_be_listed,
+            wants_listing: is_alertmanager(url) && it.wants_listing(),
+            dropped: it.checks.dropped(&self.alerts).count(),
             is_proved: it.is_proved,
         })
     }
@@ -166,17 +181,15 @@ impl Outbox {
         self.take_back(now_ms);
         self.updated_ms = now_ms.max(self.updated_ms + 1);
         let led_ms = *self.led_ms.get_or_insert(now_ms);
-        let mut due = self.told_apart(&paging.alerts);
-        due.extend(self.blind.update(situation, self.alerts.values().map(|it| &it.alert), led_ms));
-        due.extend(situation.of_unmodelled(self.firing()));
+        let own = self.alerts.values().filter(|it| !it.is_lost).map(|it| &it.alert);
+        let mut due = paging.alerts.clone();
+        due.extend(self.blind.update(situation, own.clone(), led_ms));
+        due.extend(situation.of_unmodelled(own));
         due.extend(self.of_unchecked(situation));
-        self.hold_namesakes(&mut due, situation, led_ms);
-        let firing = BTreeSet::from_iter(due.into_iter().map(|alert| self.fire(alert)));
-        let ended = self.alerts.extract_if(.., |key, entry| {
-            if firing.contains(key) || entry.is_lost {
-                return false;
-            }
-            let (since_ms, seen) = *entry.over.get_or_insert((now_ms, stored));
+        self.drop_the_backups_rules(&mut due, situation);
+        self.fire(due, (now_ms, stored));
+        let ended = self.alerts.extract_if(.., |_, entry| {
+            let Some((since_ms, seen)) = entry.over else { return false };
             let is_named = register.through >= seen || since_ms + NAMING_MS <= now_ms;
             entry.alert.fault().is_none() || is_named
         });
@@ -186,7 +199,7 @@ impl Outbox {
             let ended_ms = over.map_or(now_ms, |it| it.0);
             current(&mut self.webhooks).for_each(|it| it.owe_end(alert.clone(), ended_ms));
         }
-        self.follow_resync(situation, led_ms);
+        self.follow_resync(situation);
     }
 
     /// Has what fires and what has just ended sent again: to an Alertmanager, which forgets them when
@@ -199,12 +212,7 @@ impl Outbox {
 
     /// The next post to a webhook, which has one under way at most.
     pub fn poll_notification(&mut self, url: &str, now_ms: u64) -> Option<Notification> {
-        self.webhooks.get_mut(url)?.poll(&self.alerts, !is_alertmanager(url), true, now_ms)
-    }
-
-    /// The same, for one that has yet to be listed. Its ends stay owed.
-    pub fn poll_without_ends(&mut self, url: &str, now_ms: u64) -> Option<Notification> {
-        self.webhooks.get_mut(url)?.poll(&self.alerts, !is_alertmanager(url), false, now_ms)
+        self.webhooks.get_mut(url)?.poll(&self.alerts, !is_alertmanager(url), now_ms)
     }
 
     /// The webhook has taken a post that didn't come from here.
@@ -215,7 +223,7 @@ impl Outbox {
     /// The webhook has taken its last post.
     pub fn handle_sent(&mut self, url: &str) {
         let Some(webhook) = self.webhooks.get_mut(url) else { return };
-        webhook.handle_sent();
+        webhook.handle_sent(&self.alerts, is_alertmanager(url));
         // It may be a current one under another URL, which must hear last that they still fire.
         if webhook.left_ms.is_some() {
             for webhook in current(&mut self.webhooks) {
@@ -228,26 +236,9 @@ impl Outbox {
         self.alerts.values().map(|it| &it.alert)
     }
 
-    /// An alert keeps its labels, so a warning that has yet to end would hide a graver one. That gets a
-    /// `position`, but none that another of them has, or it would hide that in turn.
-    fn told_apart(&self, alerts: &[Alert]) -> Vec<Alert> {
-        let taken = BTreeSet::from_iter(alerts.iter().map(Alert::fingerprint));
-        let relabelled = |alert: &Alert| {
-            let mut all =
-                (alert.position.unwrap_or_default()..).map(|it| alert.clone().apart(Position(it)));
-            let apart = all.find(|it| !taken.contains(&it.fingerprint())).expect("few are taken");
-            let is_apart = match self.alerts.get(&alert.fingerprint()) {
-                _ if alert.is_apart() => false,
-                Some(earlier) => alert.is_graver_than(&earlier.alert),
-                None => self.alerts.contains_key(&apart.fingerprint()),
-            };
-            if is_apart { apart } else { alert.clone() }
-        };
-        alerts.iter().map(relabelled).collect()
-    }
-
     fn of_unchecked(&mut self, situation: &Situation) -> Option<Alert> {
-        let earlier = self.alerts.get(&Alert::of_unchecked("", 0).fingerprint());
+        let reason = Some(Alert::of_unchecked("", 0).reason());
+        let earlier = self.alerts.values().find(|it| it.reason == reason);
         let Some(why) = situation.why_unchecked() else {
             self.unchecked_ms = None;
             // A new leader can't tell until its own sweep has ended.
@@ -268,32 +259,58 @@ impl Outbox {
         all.chain(&mut self.unchecked_ms).for_each(|it| *it = now_ms.min(*it));
     }
 
-    fn fire(&mut self, alert: Alert) -> String {
-        let key = alert.fingerprint();
-        if self.alerts.get(&key).is_some_and(Entry::is_cut_short) {
-            return key;
-        }
-        let earlier = self.alerts.remove(&key);
-        // A receiver knows it by its labels.
-        let alert = match earlier.as_ref().map(|it| &it.alert) {
-            Some(&Alert { ref labels, ref cluster, starts_ms, .. }) => {
-                Alert { labels: labels.clone(), cluster: cluster.clone(), starts_ms, ..alert }
+    /// Gives each of these an entry, and notes that the others of this log's own are `over`.
+    fn fire(&mut self, due: Vec<Alert>, over: (u64, Position)) {
+        let mut due = BTreeMap::from_iter(due.into_iter().map(|it| (it.reason(), it)));
+        let mut lasting = Vec::new();
+        for (id, entry) in &mut self.alerts {
+            match entry.reason.as_ref().and_then(|it| due.remove(it)) {
+                Some(alert) => lasting.push((id.clone(), alert)),
+                None if entry.is_lost => entry.reason = None,
+                None => _ = entry.over.get_or_insert(over),
             }
-            None => Alert { cluster: self.cluster.clone(), ..alert },
-        };
-        if earlier.as_ref().is_none_or(|it| it.is_lost || alert.says_more_than(&it.alert)) {
-            current(&mut self.webhooks).for_each(|it| it.owe_firing(&key, &alert));
-        } else if earlier.as_ref().is_some_and(|it| it.alert.loss != alert.loss) {
-            // Only an Alertmanager is told of that.
-            let told = self
-                .webhooks
-                .iter_mut()
-                .filter(|(url, it)| is_alertmanager(url) && it.left_ms.is_none());
-            told.for_each(|(_, it)| it.owe_firing(&key, &alert));
         }
-        let held = earlier.as_ref().map_or_else(|| self.hold_for(&alert), |it| it.held.clone());
-        self.alerts.insert(key.clone(), Entry { alert, over: None, is_lost: false, held });
-        key
+        lasting.into_iter().for_each(|(id, alert)| self.go_on(id, alert));
+        let mut unclaimed = self.unclaimed();
+        for alert in due.into_values() {
+            match self.forerunner(&alert, &mut unclaimed) {
+                Some(id) => self.go_on(id, alert),
+                None => self.begin(alert),
+            }
+        }
+    }
+
+    fn begin(&mut self, alert: Alert) {
+        let count = self.serials.entry(self.generation).or_default();
+        *count += 1;
+        let serial = Some(Serial { generation: self.generation, number: *count });
+        let alert = Alert { cluster: self.cluster.clone(), serial, ..alert };
+        current(&mut self.webhooks).for_each(|it| it.owe_firing(&alert.id()));
+        let (reason, is_lost) = (Some(alert.reason()), alert.is_inherited);
+        self.alerts.insert(alert.id(), Entry { alert, reason, is_lost, ..Entry::default() });
+    }
+
+    fn go_on(&mut self, id: String, alert: Alert) {
+        let entry = self.alerts.get_mut(&id).expect("it was just found");
+        (entry.reason, entry.over) = (Some(alert.reason()), None);
+        let was_lost = entry.is_lost;
+        // What it leaves out may stand on a switch that has yet to resync.
+        let is_partial = self.resync.is_some() && !entry.is_quiet && !alert.names_all_of(&entry.alert);
+        entry.is_lost &= is_partial || entry.is_cut_short();
+        if entry.is_cut_short() || entry.is_lost && entry.alert.names_all_of(&alert) {
+            return;
+        }
+        entry.is_lost |= alert.is_inherited;
+        // A receiver knows it by its labels.
+        let Alert { labels, cluster, serial, starts_ms, .. } = entry.alert.clone();
+        let earlier = replace(&mut entry.alert, Alert { labels, cluster, serial, starts_ms, ..alert });
+        let is_news = take(&mut entry.is_quiet) || was_lost && !entry.is_lost || entry.alert.says_more_than(&earlier);
+        for (url, webhook) in self.webhooks.iter_mut().filter(|(_, it)| it.left_ms.is_none()) {
+            // Only an Alertmanager is told what is owed.
+            if is_news || is_alertmanager(url) && entry.alert.loss != earlier.loss {
+                webhook.owe_firing(&id);
+            }
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::Alert;
-use super::alert::CLUSTER;
+use super::alert::{CLUSTER, SERIAL, Serial};
 use crate::moments::moment_of;
 use crate::network_of;
 
@@ -130,15 +130,16 @@ impl Listed {
     /// `None` if it came from elsewhere.
     pub(super) fn of(self, source: &str) -> Option<Alert> {
         let Self { mut labels, mut annotations, starts_at } = self;
-        let (cluster, position) = (labels.remove(CLUSTER), None);
+        let (cluster, serial) = (labels.remove(CLUSTER), labels.remove(SERIAL));
+        let serial = serial.and_then(|it| Serial::parse(&it));
         let loss = annotations.remove(OWED).and_then(|it| serde_json::from_str(&it).ok());
         let losses = annotations.remove(WITNESSES).and_then(|it| serde_json::from_str(&it).ok());
         let losses = losses.unwrap_or_default();
         let starts = humantime::parse_rfc3339(&starts_at).ok();
         let starts = starts.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         let starts_ms = starts.unwrap_or_default().as_millis() as u64;
-        let is_own = annotations.get(SOURCE).is_some_and(|it| it == source);
-        is_own.then_some(Alert { labels, cluster, annotations, starts_ms, position, loss, losses })
+        let is_own = annotations.remove(SOURCE).is_some_and(|it| it == source);
+        is_own.then_some(Alert { labels, cluster, serial, annotations, starts_ms, loss, losses, ..Alert::default() })
     }
 }
 

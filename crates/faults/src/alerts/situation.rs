@@ -66,6 +66,12 @@ impl Situation<'_> {
         if self.unswept_ms.is_some_and(|it| it + OVERDUE_MS <= self.now_ms) {
             return Some("the verifiers haven't finished an audit for five minutes".into());
         }
+        if let Some(cause) = &self.paging.lacks_an_edit {
+            return Some(format!(
+                "{cause}, perhaps since the restore has lost an edit of the network; repeat that, or \
+                 this pages an hour after the restore"
+            ));
+        }
         if gap_ms.is_some_and(|it| self.now_ms < it + GAP_MS) {
             return Some("the history reached max_mib before its changes were audited".into());
         }

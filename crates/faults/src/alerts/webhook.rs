@@ -1,9 +1,11 @@
 //! What one webhook has yet to be told. Each has its own, so a dead one holds up no other.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 
 use serde::{Deserialize, Serialize, Serializer};
 
+use super::listing::Checks;
 use super::{Alert, Firing, Notification};
 
 const MOST_IN_A_POST: usize = 500;
@@ -26,7 +28,7 @@ pub(super) struct Webhook {
     pub must_be_listed: bool,
     /// It has taken a post.
     pub is_proved: bool,
-    /// By fingerprint, but see [`spare_key`].
+    /// By [`Alert::id`].
     news: BTreeMap<String, News>,
     #[serde(serialize_with = "latest")]
     sent_ends: VecDeque<(Alert, u64)>,
@@ -35,6 +37,8 @@ pub(super) struct Webhook {
     /// When its groups were last repeated, or this leader began to.
     #[serde(skip)]
     repeated_ms: Option<u64>,
+    #[serde(skip)]
+    pub checks: Checks,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,8 +56,8 @@ impl News {
         Self { end: Some((alert, ended_ms)), is_posted: false }
     }
 
-    fn is_held(&self, key: &str, firing: &Firing) -> bool {
-        self.end.is_none() && firing[key].held.is_some()
+    fn is_quiet(&self, id: &str, firing: &Firing) -> bool {
+        self.end.is_none() && firing[id].is_quiet
     }
 }
 
@@ -62,50 +66,12 @@ impl Webhook {
         Self { left_ms: Some(left_ms), ..Self::default() }
     }
 
-    pub fn owe_firing(&mut self, key: &str, alert: &Alert) {
-        self.owe(key.into(), alert, News::default());
+    pub fn owe_firing(&mut self, id: &str) {
+        self.news.insert(id.into(), News::default());
     }
 
     pub fn owe_all(&mut self, firing: &Firing) {
-        firing.iter().for_each(|(key, it)| self.owe_firing(key, &it.alert));
-    }
-
-    /// News replaces only an end with the very same labels.
-    fn owe(&mut self, key: String, alert: &Alert, news: News) {
-        self.news.remove(&spare_key(alert));
-        let end = self.news.insert(key, news).and_then(|it| it.end);
-        if let Some((other, ended_ms)) = end.filter(|it| !it.0.is_labelled_as(alert)) {
-            self.news.insert(spare_key(&other), News::of_end(other, ended_ms));
-        }
-    }
-
-    /// For an alert that ended some time ago. It, or another with its fingerprint, may fire now.
-    pub fn owe_past_end(&mut self, alert: Alert, ended_ms: u64, firing: &Firing) {
-        match firing.get(&alert.fingerprint()).filter(|_| self.left_ms.is_none()) {
-            None => self.owe_end(alert, ended_ms),
-            Some(it) if it.alert.is_labelled_as(&alert) => {}
-            Some(_) => _ = self.news.insert(spare_key(&alert), News::of_end(alert, ended_ms)),
-        }
-    }
-
-    /// What had ended when a backup was made may have fired again since.
-    pub fn forget_sent_ends(&mut self) {
-        self.sent_ends.clear();
-    }
-
-    /// It has this alert firing. Returns whether it is owed the end of that very outage. The end of another
-    /// with those labels is dropped, since it would resolve this one.
-    pub fn settle_end_of(&mut self, listed: &Alert) -> bool {
-        let mut is_over = false;
-        for key in [listed.fingerprint(), spare_key(listed)] {
-            let end = self.news.get(&key).and_then(|it| it.end.as_ref());
-            match end.filter(|it| it.0.is_labelled_as(listed)) {
-                Some((ended, _)) if ended.is_the_outage_of(listed) => is_over = true,
-                Some(_) => _ = self.news.remove(&key),
-                None => {}
-            }
-        }
-        is_over
+        firing.keys().for_each(|id| self.owe_firing(id));
     }
 
     pub fn owe_end(&mut self, alert: Alert, ended_ms: u64) {
@@ -114,11 +80,35 @@ impl Webhook {
         if last.is_none_or(|(_, last_ms)| *last_ms <= ended_ms) {
             self.last_ends.insert(alert.name().into(), (alert.clone(), ended_ms));
         }
-        self.owe(alert.fingerprint(), &alert, News::of_end(alert.clone(), ended_ms));
+        self.news.insert(alert.id(), News::of_end(alert, ended_ms));
+    }
+
+    pub fn is_owed_the_end_of(&self, id: &str) -> bool {
+        self.news.get(id).is_some_and(|it| it.end.is_some())
+    }
+
+    /// Returns those that it is owed, and repeats none.
+    pub fn take_ends_without_serials(&mut self) -> Vec<Alert> {
+        self.sent_ends.retain(|it| it.0.serial.is_some());
+        self.last_ends.retain(|_, it| it.0.serial.is_some());
+        let owed = self.news.extract_if(.., |_, it| it.end.as_ref().is_some_and(|end| end.0.serial.is_none()));
+        owed.filter_map(|(_, it)| Some(it.end?.0)).collect()
+    }
+
+    /// Earlier releases knew an alert by its fingerprint. `ids` has those that fire by that.
+    pub fn rename(&mut self, ids: &BTreeMap<String, String>) {
+        let news = take(&mut self.news).into_iter();
+        let (ends, others): (Vec<_>, Vec<_>) = news.partition(|it| it.1.end.is_some());
+        self.news.extend(ends.into_iter().filter_map(|(_, it)| Some((it.end.as_ref()?.0.id(), it))));
+        self.news.extend(others.into_iter().filter_map(|(key, it)| Some((ids.get(&key)?.clone(), it))));
+    }
+
+    pub fn wants_listing(&self) -> bool {
+        self.must_be_listed || self.checks.is_due || !self.checks.posted.is_empty()
     }
 
     pub fn owed(&self, firing: &Firing) -> usize {
-        self.news.iter().filter(|(key, it)| !it.is_held(key, firing)).count()
+        self.news.iter().filter(|(id, it)| !it.is_quiet(id, firing)).count()
     }
 
     pub fn owed_ends(&self) -> impl Iterator<Item = &Alert> {
@@ -143,17 +133,13 @@ impl Webhook {
         if !is_alertmanager && (last_ms..last_ms + GROUPS_EVERY_MS).contains(&now_ms) {
             return;
         }
-        self.repeated_ms = Some(now_ms);
+        (self.repeated_ms, self.checks.is_due) = (Some(now_ms), true);
         self.owe_all(firing);
-        let mut ends = Vec::from(std::mem::take(&mut self.sent_ends));
+        let mut ends = Vec::from(take(&mut self.sent_ends));
         ends.extend(self.last_ends.values().filter(|_| !is_alertmanager).cloned());
         for (alert, ended_ms) in ends.into_iter().rev() {
-            // Any other receiver may go by the fingerprint.
-            let is_replaced = self.news.get(&alert.fingerprint()).is_some_and(|it| {
-                !is_alertmanager || it.end.as_ref().is_some_and(|end| end.0.is_labelled_as(&alert))
-            });
-            if !is_replaced && !self.news.contains_key(&spare_key(&alert)) {
-                self.owe_past_end(alert, ended_ms, firing);
+            if !self.news.contains_key(&alert.id()) {
+                self.owe_end(alert, ended_ms);
             }
         }
     }
@@ -166,20 +152,16 @@ impl Webhook {
     }
 
     /// The news of one name. With `is_grouped`, the others of that name that fire come too.
-    pub fn poll(
-        &mut self,
-        firing: &Firing,
-        is_grouped: bool,
-        with_ends: bool,
-        now_ms: u64,
-    ) -> Option<Notification> {
+    pub fn poll(&mut self, firing: &Firing, is_grouped: bool, now_ms: u64) -> Option<Notification> {
         let (mut alerts, mut name) = (Vec::new(), None);
-        for (key, news) in &mut self.news {
-            let alert = news.end.as_ref().map_or_else(|| &firing[key].alert, |end| &end.0);
+        let mut all = Vec::from_iter(&mut self.news);
+        // Where room is short, ends make it and critical alerts get it.
+        all.sort_by_key(|(id, it)| it.end.is_none().then(|| !firing[*id].alert.is_critical()));
+        for (id, news) in all {
+            let alert = news.end.as_ref().map_or_else(|| &firing[id].alert, |end| &end.0);
             // The last place is kept for one that fires, so that a full post of ends shows one.
             news.is_posted = alerts.len() < MOST_IN_A_POST - 1
-                && !news.is_held(key, firing)
-                && (with_ends || news.end.is_none())
+                && !news.is_quiet(id, firing)
                 && name.get_or_insert_with(|| alert.name().to_owned()) == alert.name();
             if news.is_posted {
                 alerts.push((alert.clone(), news.end.as_ref().map(|end| end.1)));
@@ -191,26 +173,31 @@ impl Webhook {
                 && it.alert.name() == name
                 && self.news.get(*key).is_none_or(|it| !it.is_posted)
         });
-        // Those that are held count as left out, so that the group isn't called resolved.
+        // Those that are quiet count as left out, so that the group isn't called resolved.
         let all = alerts.len() + others.clone().count();
-        let shown = others.filter(|(_, it)| it.held.is_none()).take(MOST_IN_A_POST - alerts.len());
+        let shown = others.filter(|(_, it)| !it.is_quiet).take(MOST_IN_A_POST - alerts.len());
         alerts.extend(shown.map(|(_, it)| (it.alert.clone(), None)));
         Some(Notification { left_out: all - alerts.len(), alerts, now_ms })
     }
 
     /// It has taken the last poll's post. What has changed since then is still owed.
-    pub fn handle_sent(&mut self) {
+    pub fn handle_sent(&mut self, firing: &Firing, is_alertmanager: bool) {
         self.is_proved = true;
-        let sent = self.news.extract_if(.., |_, it| it.is_posted);
-        let ends = sent.filter_map(|(_, it)| it.end);
-        self.sent_ends.extend(ends.map(|(alert, at)| (Alert { loss: None, ..alert }, at)));
+        let mut has_made_room = false;
+        for (id, news) in self.news.extract_if(.., |_, it| it.is_posted) {
+            match news.end {
+                Some((alert, at)) => {
+                    has_made_room |= !firing.contains_key(&id);
+                    self.sent_ends.push_back((Alert { loss: None, ..alert }, at));
+                }
+                None => self.checks.posted.extend(is_alertmanager.then_some(id)),
+            }
+        }
         self.sent_ends.drain(..self.sent_ends.len().saturating_sub(MOST_ENDS));
+        for id in self.checks.dropped(firing).filter(|_| has_made_room && self.left_ms.is_none()) {
+            self.news.entry(id.clone()).or_default();
+        }
     }
-}
-
-/// For an end whose fingerprint an alert with other labels has taken. It is posted before that one.
-fn spare_key(alert: &Alert) -> String {
-    format!("!{}", serde_json::json!(alert.all_labels()))
 }
 
 fn latest<S: Serializer>(ends: &VecDeque<(Alert, u64)>, to: S) -> Result<S::Ok, S::Error> {

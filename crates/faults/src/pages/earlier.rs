@@ -1,4 +1,4 @@
-//! Makes the first [`Pages`] of a log from what 0.6.0 and earlier releases stored.
+//! Reads what earlier releases stored about pages. Up to 0.6.0 they had no [`Pages`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,10 +15,10 @@ use serde::de::IgnoredAny;
 use super::outage::Outage;
 use super::sample::{Culprit, Origin, Sample};
 use super::verdicts::Reading;
-use super::{Loss, Pages};
+use super::{Loss, LostAlert, Pages};
 use crate::alerts::{Alert, Outbox};
 use crate::network_of;
-use crate::sweep::Debts;
+use crate::sweep::{self, Debts};
 
 /// The blob `alarms`: each followed one kind of finding of one verdict.
 #[derive(Default, Deserialize)]
@@ -63,7 +63,43 @@ struct Record {
     waived: Option<Vec<Expect>>,
 }
 
+/// What 0.7.0 and 0.8.0 had yet to take over after a restore.
+#[derive(Clone, Deserialize)]
+pub(super) struct Inherited {
+    source: Source,
+}
+
+#[derive(Clone, Deserialize)]
+enum Source {
+    Record(Box<Debts>),
+    Alert { loss: Loss, starts_ms: u64 },
+}
+
+/// By the name of a VRF that was newer than the backup: when a prefix was lost, and by which switch.
+pub(super) type Unplaced = BTreeMap<Name, Vec<(u64, Option<Name>, Prefix)>>;
+
 impl Pages {
+    pub(super) fn upgrade_inheritance(&mut self) {
+        let of_alert =
+            |loss, starts_ms| Vec::from_iter(LostAlert { loss, starts_ms, ..Default::default() }.debts());
+        let mut debts = Vec::new();
+        for Inherited { source } in self.inherited.drain(..) {
+            debts.extend(match source {
+                Source::Record(record) => sweep::Inherited::of_record(&record, 0, false),
+                Source::Alert { loss, starts_ms } => of_alert(loss, starts_ms),
+            });
+        }
+        for (vrf, all) in std::mem::take(&mut self.unplaced) {
+            for (starts_ms, switch, dst) in all {
+                let prefixes = [(vrf.clone(), vec![dst])].into();
+                debts.extend(of_alert(Loss { switch, prefixes, is_cut_short: false }, starts_ms));
+            }
+        }
+        if !debts.is_empty() {
+            self.inheritance.add(debts);
+        }
+    }
+
     /// `outbox` has the alerts that fire. Each goes on under its labels until a sweep ends it.
     pub fn upgraded(
         ledger: &Ledger,
@@ -142,6 +178,18 @@ impl Alarm {
 }
 
 impl Loss {
+    fn add_to(&self, debts: &mut Debts, since: &Moment, network: &Network) {
+        for (vrf, prefixes) in &self.prefixes {
+            let Some(vrf) = network.past_vrf_id(vrf) else { continue };
+            let is_owed = |dst: Prefix| {
+                let ends = [dst.bits(), dst.last()].map(|it| Header::to(vrf, dst.family(), it));
+                ends.iter().all(|it| debts.owed_since(it).is_some())
+            };
+            let new = Vec::from_iter(prefixes.iter().copied().filter(|&it| !is_owed(it)));
+            new.into_iter().for_each(|dst| debts.owe(vrf, dst, since.clone()));
+        }
+    }
+
     /// The destinations of a witness, and those of the routes that the lines of `undo` would deliver again.
     pub(crate) fn of_earlier(
         shown: Option<(&NamedHeader, &[String])>,

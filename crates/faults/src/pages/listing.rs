@@ -172,10 +172,7 @@ impl Pages {
     ) {
         let at = self.debts.swept();
         let mut listing = Listing::new((found, watched), asked, (earlier, at), network);
-        let is_aside = self.may_be_a_lost_expect(earlier, network);
-        let aside = Vec::from_iter(listing.causes.extract_if(.., is_aside));
         let ended = self.follow_outages(&listing, (broken, earlier), (ledger, network));
-        listing.causes.extend(aside);
         let mut gone = Vec::from_iter(ended.into_iter().map(Outage::into_sample));
         gone.extend(self.samples.extract_if(.., |it| {
             it.is_listed

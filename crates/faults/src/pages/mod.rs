@@ -9,7 +9,7 @@
 
 pub mod earlier;
 mod following;
-mod lineage;
+mod inheritance;
 mod listing;
 mod losses;
 mod outage;
@@ -20,23 +20,24 @@ mod sight;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use hopcheck_cluster::message::{BlindSpot, Restore};
+use hopcheck_cluster::message::BlindSpot;
 use hopcheck_cluster::{Uninstalled, UninstalledChange};
 use hopcheck_ledger::{Base, Error, Head, Ledger};
 use hopcheck_model::{Fault, Footprint, KeyRange, Match, Name, Network, Position, Scope, Waiver};
 use serde::{Deserialize, Serialize};
 
-use self::lineage::Lineage;
+pub use self::inheritance::LostAlert;
+use self::inheritance::{Given, Inheritance, Lineage};
 pub use self::losses::Loss;
-use self::losses::{Inherited, LostExpects, Unplaced};
 use self::outage::Outage;
 pub use self::paging::Paging;
 use self::sample::Sample;
 use self::sight::Blindness;
 use self::verdicts::Reading;
 use crate::register::{abridge, id_of};
-use crate::sweep::{Debts, Lookback, Sweep, Swept};
+use crate::sweep::{Debts, Lookback, Retirements, Sweep, Swept};
 use crate::{network_of, stored};
 
 /// Of samples, and of outages.
@@ -47,8 +48,6 @@ const MOST_WAIVED: usize = 1000;
 const ROUND_SAMPLES: usize = 250;
 /// A sweep audits this many outages' parts and destinations apart.
 const MOST_WATCHES: usize = 1024;
-/// For this long after a restore, and until the resyncs, sweeps allow for a copy of the lost log's debts.
-const INHERITING_S: u64 = 86_400;
 
 /// Store it before anyone hears of what it says.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -64,10 +63,14 @@ pub struct Pages {
     outages: Vec<Outage>,
     /// The waivers that a sweep has had the chance to retire something by.
     weighed: BTreeSet<Name>,
-    /// What parts of the log owed that a restore has lost.
-    inherited: Vec<Inherited>,
-    unplaced: Unplaced,
-    lost_expects: LostExpects,
+    inheritance: Inheritance,
+    /// What releases up to 0.8.0 had in its place.
+    #[serde(skip_serializing)]
+    inherited: Vec<earlier::Inherited>,
+    #[serde(skip_serializing)]
+    unplaced: earlier::Unplaced,
+    #[serde(skip)]
+    retirements: Arc<Retirements>,
     lineage: Lineage,
     /// The destinations that the last sweep gave up on.
     too_complex: Vec<String>,
@@ -108,12 +111,9 @@ pub struct Conditions {
     pub waivers: Vec<Waiver>,
     /// How long a finding must have stood. `None` while alerts are off.
     pub after_ms: Option<u64>,
-    /// The log's last.
-    pub restore: Option<Restore>,
-    /// Some switch has yet to send its tables again after a restore.
-    pub awaits_a_resync: bool,
-    /// They are needed only while [`Paging::has_suspects`].
-    pub blind: Option<Vec<BlindSpot>>,
+    /// As they were when this position had been given out. They are needed only while
+    /// [`Paging::needs_blind_spots`].
+    pub blind: Option<(Vec<BlindSpot>, Position)>,
     /// At least the unswept steps that only took back changes which were never installed.
     pub retractions: Vec<Position>,
     pub now_ms: u64,
@@ -128,8 +128,8 @@ struct Asked {
     in_force: Vec<Waiver>,
     weighed: BTreeSet<Name>,
     watches: Vec<Scope>,
-    /// How many of the inherited debts it had, and whether the switches had resynced.
-    inherited: usize,
+    /// How much had been inherited, and whether the switches had resynced.
+    inherited: Given,
     is_resynced: bool,
 }
 
@@ -190,10 +190,10 @@ impl Pages {
             let samples = samples.map(|it| (&it.probe, &it.opened, it.paged_ms, &it.awaited));
             let outages =
                 own.outages.iter().map(|it| (it.alert(), &it.causes, &it.sample.steps, &it.unseen));
-            let inherited = Vec::from_iter(own.inherited.iter().map(|it| it.is_adopted));
+            let inherited = (own.inheritance.brief(), &own.retirements);
             let doubts = (&own.too_complex, own.gap_ms, own.unsure_ms);
             let firing = (Vec::from_iter(samples), Vec::from_iter(outages));
-            (own.base, firing, &own.weighed, (inherited, &own.unplaced), doubts, &own.retractions)
+            (own.base, firing, &own.weighed, inherited, doubts, &own.retractions)
         }
         brief(self) != brief(older)
             || self.debts.has_news_for(&older.debts)
@@ -217,9 +217,9 @@ impl Pages {
             .chain(&mut self.gap_ms)
             .chain(&mut self.unsure_ms)
             .for_each(|it| *it = conditions.now_ms.min(*it));
-        self.blindness.update(conditions.blind.as_deref(), conditions.now_ms);
-        for Sample { awaited, opened, .. } in &mut self.samples {
-            awaited.retain(|it| self.blindness.may_hide(it, opened.unix_ms));
+        self.follow_blind_spots(head, conditions);
+        for Sample { awaits_an_edit_ms, .. } in &mut self.samples {
+            awaits_an_edit_ms.take_if(|it| *it <= conditions.now_ms);
         }
         if conditions.after_ms.is_none() {
             // Sweeps go on, so their samples are there when alerts are turned on.
@@ -276,18 +276,17 @@ impl Pages {
             standing.into_iter().partition(|it| it.is_due(old_ms, &waivers, &network));
         self.samples.extend(waiting);
         self.is_stale |= !firing.is_empty();
-        let firing = self.less_lost_expects(firing, ledger, &network);
+        let firing = self.allow_for_a_restore(firing, conditions.now_ms, (ledger, &network));
         self.fire(firing, conditions.now_ms);
         Ok(())
     }
 
     /// Whether a sweep could say anything new. One that was begun and has failed still could.
     pub fn needs_a_sweep(&self, head: &Head, conditions: &Conditions) -> bool {
-        let is_adopted = |it: &Inherited| it.is_adopted && conditions.awaits_a_resync;
         self.is_stale
             || self.asked.is_some()
             || self.debts.swept() != head.stored
-            || !self.inherited.iter().all(is_adopted)
+            || head.setup.as_ref().is_some_and(|it| self.has_inheritance_to_sweep(&it.network))
             || self.has_other_terms(head, conditions)
     }
 
@@ -308,21 +307,18 @@ impl Pages {
     /// What to ask the shards. It takes the place of any sweep that is under way.
     pub fn begin_sweep(&mut self, head: &Head, conditions: &Conditions) -> Errand {
         self.handle_progress(head, conditions);
-        let (mut debts, is_resynced) = (self.debts.clone(), !conditions.awaits_a_resync);
-        let is_recent = |it: &Restore| conditions.now_ms / 1000 < it.unix_s + INHERITING_S;
-        let restore = conditions.restore.filter(|it| is_recent(it) || !self.inherited.is_empty());
-        debts.follow_restore(restore);
-        if let Some(setup) = &head.setup {
-            if !debts.is_exact {
-                self.outages.iter().for_each(|it| it.add_to(&mut debts, &setup.network));
-            }
-            self.add_inherited(&mut debts, &setup.network, is_resynced);
-        }
-        debts.trim();
         let granted = conditions.waivers.iter().filter(|it| it.after <= head.stored);
-        let fresh = granted.clone().filter(|it| !self.weighed.contains(&it.id));
-        let retiring = fresh.flat_map(|it| Some(self.retiring(it, &head.setup.as_ref()?.network)));
-        let retiring = retiring.flatten().collect();
+        let fresh = Vec::from_iter(granted.clone().filter(|it| !self.weighed.contains(&it.id)));
+        let mut debts = self.debts.clone();
+        let (mut retiring, mut inherited) = (Vec::new(), Given::default());
+        if let Some(network) = head.setup.as_ref().map(|it| &*it.network) {
+            if !debts.is_exact {
+                self.outages.iter().for_each(|it| it.add_to(&mut debts, network));
+            }
+            retiring.extend(fresh.iter().flat_map(|it| self.retiring(it, network)));
+            self.note_waivers(&fresh, &retiring, network);
+            inherited = self.inheritance.give(&mut debts, &self.retirements, network);
+        }
         let asked = Asked {
             base: head.base,
             now_ms: conditions.now_ms,
@@ -330,8 +326,8 @@ impl Pages {
             in_force: conditions.in_force(),
             weighed: granted.map(|it| it.id.clone()).collect(),
             watches: head.setup.iter().flat_map(|it| self.watches(&it.network)).collect(),
-            inherited: self.inherited.len(),
-            is_resynced,
+            inherited,
+            is_resynced: self.blindness.is_resynced(),
         };
         (self.is_stale, self.asked) = (false, Some(asked.clone()));
         let lookbacks = self.outages.iter().flat_map(|it| &it.lookbacks).cloned().collect();
@@ -360,18 +356,13 @@ impl Pages {
             has_gap,
             is_unsure,
             grown,
+            retired,
         } = swept;
         let earlier = std::mem::replace(&mut self.debts, debts).swept().min(self.debts.swept());
         self.ahead.keep_after(self.debts.swept());
         (self.too_complex, self.weighed) = (too_complex, asked.weighed.clone());
         self.gap_ms = has_gap.then_some(asked.now_ms).or(self.gap_ms);
         self.unsure_ms = is_unsure.then_some(asked.now_ms).or(self.unsure_ms);
-        match asked.is_resynced {
-            true => _ = self.inherited.drain(..asked.inherited),
-            false => {
-                self.inherited[..asked.inherited].iter_mut().for_each(|it| it.is_adopted = true)
-            }
-        }
         self.samples.iter_mut().for_each(|it| it.is_unmodelled &= !it.is_listed);
         self.listed = standing.iter().map(id_of).collect();
         self.found = found.iter().map(|it| (id_of(&it.fault), it.fault.clone())).collect();
@@ -382,6 +373,7 @@ impl Pages {
         });
         self.uninstalled = uninstalled.changes;
         self.take_listing((found, watched, grown), &asked, (&broken, earlier), (ledger, &network));
+        self.review_inheritance(retired, &asked, (ledger, &network));
         self.review_repairs(&asked, ledger, &network);
         self.is_stale |= self.outages.iter().any(|it| !it.lookbacks.is_empty());
         self.drop_spare_samples();

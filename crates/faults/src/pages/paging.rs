@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Base, Head};
-use hopcheck_model::{End, Moment, Name, Network, Position, TrackedFault, Waiver};
+use hopcheck_model::{Moment, Name, Network, Position, TrackedFault, Waiver};
 
 use super::{Loss, Pages};
 use crate::alerts::Alert;
@@ -13,10 +13,11 @@ use crate::waivers::covers;
 #[derive(Clone, Default)]
 pub struct Paging {
     pub(crate) alerts: Vec<Alert>,
-    /// By the id of an alert's root cause, the switches on its witnesses' paths.
-    pub(crate) switches: BTreeMap<Name, BTreeSet<Name>>,
-    /// Those of them that a loop goes round, or that lose the packet.
-    pub(crate) culprits: BTreeMap<Name, BTreeSet<Name>>,
+    /// The destinations of what a sweep has listed, and may yet page.
+    pub(crate) pending: BTreeSet<String>,
+    /// A root cause among those that may only show that an edit has yet to be repeated.
+    pub(crate) lacks_an_edit: Option<String>,
+    is_restored: bool,
     /// One for each id that pages, or will if it lasts.
     faults: BTreeMap<Name, TrackedFault>,
     /// By blind switch, the root causes that are only suspected because of it.
@@ -66,29 +67,20 @@ impl Pages {
                 None => _ = faults.insert(fault.id.clone(), fault),
             }
         }
-        let mut switches = BTreeMap::<_, BTreeSet<_>>::new();
-        let mut culprits = switches.clone();
-        for outage in &self.outages {
-            let ends = outage.sample.fault.witness.paths.iter().flat_map(|it| match it.end {
-                End::Loop => it.cycle(),
-                End::Delivered => &[],
-                _ => &it.hops[it.hops.len().saturating_sub(1)..],
-            });
-            culprits.entry(outage.id.clone()).or_default().extend(ends.map(|it| it.switch.clone()));
-            let own = outage.sample.fault.witness.hops().map(|it| it.switch.clone());
-            switches.entry(outage.id.clone()).or_default().extend(own);
-        }
         let mut suspects = BTreeMap::<_, BTreeSet<_>>::new();
         for sample in &self.samples {
             for switch in &sample.awaited {
                 suspects.entry(switch.clone()).or_default().insert(sample.fault.cause.clone());
             }
         }
+        let pending = self.samples.iter().filter(|it| it.is_listed);
+        let lacking = self.samples.iter().find(|it| it.awaits_an_edit_ms.is_some());
         Paging {
             suspects,
-            alerts: alerts.collect(),
-            switches,
-            culprits,
+            alerts: alerts.chain(self.alerts_of_missing_vrfs()).collect(),
+            pending: pending.flat_map(|it| it.fault.witness.addresses.clone()).collect(),
+            lacks_an_edit: lacking.map(|it| it.fault.cause.clone()),
+            is_restored: self.restore().is_some(),
             faults,
             told: self.outages.iter().flat_map(|it| it.causes.iter().cloned()).collect(),
             swept: self.answered.as_ref().map(|it| (it.base, self.debts.swept())),
@@ -96,15 +88,15 @@ impl Pages {
             too_complex: self.too_complex.clone(),
             gap_ms: self.gap_ms,
             unsure_ms: self.unsure_ms,
-            has_inherited: self.inherited.is_empty(),
+            has_inherited: self.inheritance.is_settled(),
         }
     }
 }
 
 impl Paging {
-    /// Whether some page waits for a blind switch.
-    pub fn has_suspects(&self) -> bool {
-        !self.suspects.is_empty()
+    /// Whether some page waits for a blind switch, or may have to.
+    pub fn needs_blind_spots(&self) -> bool {
+        self.is_restored || !self.suspects.is_empty()
     }
 
     /// Marks those of an audit's faults that page or are waived. After them it puts those that no

@@ -49,12 +49,6 @@ impl Sample {
 }
 
 impl Pages {
-    /// The samples, fired or not, less those that are aside.
-    pub(super) fn unmended(&self) -> impl Iterator<Item = &Sample> {
-        let young = self.samples.iter().filter(|it| !it.is_aside());
-        young.chain(self.outages.iter().map(|it| &it.sample))
-    }
-
     /// Whether all is known to be installed that the log has up to here.
     pub(super) fn is_installed_through(&self, last: Position) -> bool {
         self.answered.is_some() && self.debts.swept() >= last && self.uninstalled.is_empty()
@@ -79,7 +73,7 @@ impl Pages {
             });
             let is_due = sample.opened.unix_ms + after_ms <= asked.now_ms;
             if is_due && own.is_mended_by(&watched, (ledger, at), network) {
-                if self.fire_in_spite_of(&watched, &sample, asked, (ledger, network)).is_err() {
+                if self.fire_in_spite_of(&watched, &sample, asked, ledger).is_err() {
                     self.samples.push(sample);
                 }
             } else if own.is_mended_by(&all, (ledger, at), network) {
@@ -93,7 +87,7 @@ impl Pages {
         repairs: &BTreeSet<Position>,
         sample: &Sample,
         asked: &Asked,
-        (ledger, network): (&Ledger, &Network),
+        ledger: &Ledger,
     ) -> Result<(), Error> {
         if sample.gave_way_to_a_meant_one(repairs, ledger)? {
             return Ok(());
@@ -104,7 +98,7 @@ impl Pages {
             firing = self.examine_at(ledger, firing, before, true, &|| false)?.0;
             firing.retain(|it| !it.is_held());
         }
-        let (firing, older) = (self.less_lost_expects(firing, ledger, network), self.outages.len());
+        let older = self.outages.len();
         self.fire(firing, asked.now_ms);
         self.outages[older..].iter_mut().for_each(|it| it.mended_at = Some(self.debts.swept()));
         Ok(())

@@ -51,6 +51,9 @@ pub(super) struct Sample {
     /// It is only suspected, until these switches have reported.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub awaited: BTreeSet<Name>,
+    /// Until then its port may lack a link only because a restore has lost that.
+    #[serde(skip)]
+    pub awaits_an_edit_ms: Option<u64>,
     /// It waits for the next sweep. If it is listed, it rests on a route that isn't modelled. Any other is
     /// mended, but perhaps [only in the record](super::repairs).
     #[serde(default)]
@@ -101,6 +104,7 @@ impl Sample {
             paged_ms: None,
             blast: None,
             awaited: BTreeSet::new(),
+            awaits_an_edit_ms: None,
             is_unmodelled: false,
             has_worked: false,
             fault,
@@ -135,7 +139,7 @@ impl Sample {
     }
 
     pub fn is_held(&self) -> bool {
-        self.is_unmodelled || !self.awaited.is_empty()
+        self.is_unmodelled || !self.awaited.is_empty() || self.awaits_an_edit_ms.is_some()
     }
 
     pub fn is_due(&self, old_ms: u64, in_force: &[Waiver], network: &Network) -> bool {
@@ -377,11 +381,11 @@ impl Pages {
         for (mut sample, header) in standing {
             sample.weigh(&mut engine, self.debts.owed_since(&header).is_some(), &network);
             if self.name(&mut sample, &header, is_past, &mut engine) {
-                sample.awaited = self.blindness.awaited_by(&sample, ledger)?;
                 sample.is_unmodelled = unmodelled.explain(&sample, &header, ledger)?;
                 named.extend((sample.is_listed || !sample.is_unmodelled).then_some(sample));
             }
         }
+        self.find_awaited(&mut named, ledger, now)?;
         Ok((named, mended))
     }
 

@@ -6,40 +6,99 @@ use std::sync::Arc;
 
 use hopcheck_cluster::message::{BlindCause, BlindSpot};
 use hopcheck_engine::Engine;
-use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Header, Hook, Match, Name, Op, Prefix, Reason, Scope, SwitchId, Unmodelled};
+use hopcheck_ledger::{Error, Head, Ledger};
+use hopcheck_model::{
+    End, Header, Hook, Kind, Match, Name, Op, Position, Prefix, Reason, Row, Scope, SwitchId,
+    Unmodelled,
+};
 
 use super::sample::Sample;
-use crate::network_of;
+use super::{Conditions, Pages};
+use crate::replay::{Probe, tables_for};
+use crate::{network_of, step_at};
 
 /// A new leader takes a moment to miss a switch.
 const SETTLING_MS: u64 = 3000;
 
-/// Which switches' reports may be missing, as far as this leader has found out.
+/// Which switches' reports may be missing from the cut of the last verdict, as far as this leader has
+/// found out. A switch counts as blind at once, and as known only when that cut has its reports.
 #[derive(Clone, Default)]
 pub(super) struct Blindness {
     led_ms: Option<u64>,
-    since_ms: Option<BTreeMap<Name, u64>>,
+    is_settled: bool,
+    /// With none, any switch may be blind.
+    current: Option<Spots>,
+    /// What holds from this position on.
+    next: Option<(Position, Spots)>,
+}
+
+#[derive(Clone, Default)]
+struct Spots {
+    /// Those that still have a backup's tables.
+    restored: BTreeSet<Name>,
+    /// Those that owe reports, each with the time up to which it is known.
+    known_ms: BTreeMap<Name, u64>,
+}
+
+impl Spots {
+    fn of(all: &[BlindSpot]) -> Self {
+        let mut own = Self::default();
+        for BlindSpot { switch, cause, since_us, .. } in all {
+            match cause {
+                BlindCause::NoAgent => {}
+                BlindCause::Restored => _ = own.restored.insert(switch.clone()),
+                BlindCause::Stale => _ = own.known_ms.insert(switch.clone(), since_us / 1000),
+                // It may have been stale long before this cause began.
+                _ => _ = own.known_ms.insert(switch.clone(), 0),
+            }
+        }
+        own
+    }
+
+    fn add(&mut self, later: &Self) {
+        self.restored.extend(later.restored.iter().cloned());
+        for (switch, &known_ms) in &later.known_ms {
+            let own = self.known_ms.entry(switch.clone()).or_insert(known_ms);
+            *own = known_ms.min(*own);
+        }
+    }
 }
 
 impl Blindness {
-    pub fn update(&mut self, spots: Option<&[BlindSpot]>, now_ms: u64) {
-        let led_ms = *self.led_ms.insert(self.led_ms.unwrap_or(now_ms).min(now_ms));
-        self.since_ms = spots.filter(|_| led_ms + SETTLING_MS <= now_ms).map(|all| {
-            // A restore has its own hold, and a switch with no agent owes no report.
-            let owing = all
-                .iter()
-                .filter(|it| !matches!(it.cause, BlindCause::Restored | BlindCause::NoAgent));
-            owing.map(|it| (it.switch.clone(), it.since_us / 1000)).collect()
-        });
+    fn update(&mut self, Conditions { blind, now_ms, .. }: &Conditions, stored: Position) {
+        let led_ms = *self.led_ms.insert(self.led_ms.unwrap_or(*now_ms).min(*now_ms));
+        self.is_settled = led_ms + SETTLING_MS <= *now_ms;
+        let Some((spots, placed)) = blind.as_ref().map(|it| (Spots::of(&it.0), it.1)) else {
+            (self.current, self.next) = (None, None);
+            return;
+        };
+        if placed <= stored {
+            (self.current, self.next) = (Some(spots), None);
+            return;
+        }
+        if let Some((_, next)) = self.next.take_if(|it| it.0 <= stored) {
+            self.current = Some(next);
+        }
+        let next = &mut self.next.get_or_insert((placed, Spots::default())).1;
+        self.current.iter_mut().chain([next]).for_each(|it| it.add(&spots));
     }
 
-    pub fn may_hide(&self, switch: &Name, unix_ms: u64) -> bool {
-        self.since_ms.as_ref().is_none_or(|all| all.get(switch).is_some_and(|&it| it <= unix_ms))
+    /// `None` if that isn't known.
+    pub fn restored(&self) -> Option<&BTreeSet<Name>> {
+        self.current.as_ref().map(|it| &it.restored)
+    }
+
+    pub fn is_resynced(&self) -> bool {
+        self.restored().is_some_and(BTreeSet::is_empty)
+    }
+
+    fn may_hide(&self, switch: &Name, unix_ms: u64) -> bool {
+        let current = self.current.as_ref().filter(|_| self.is_settled);
+        current.is_none_or(|all| all.known_ms.get(switch).is_some_and(|&it| it <= unix_ms))
     }
 
     /// If the sample's verdict only suspected it, the switches whose late reports may yet withdraw it.
-    pub fn awaited_by(&self, sample: &Sample, ledger: &Ledger) -> Result<BTreeSet<Name>, Error> {
+    fn late_for(&self, sample: &Sample, ledger: &Ledger) -> Result<BTreeSet<Name>, Error> {
         let opened = &sample.opened;
         let verdict = (opened.position > ledger.oldest()).then(|| ledger.verdict(opened.position));
         let verdict = verdict.transpose()?.flatten().unwrap_or_default();
@@ -47,11 +106,85 @@ impl Blindness {
         let is_late = verdict.doubt != Some(Reason::Unmodelled)
             && verdict.violations.iter().all(|it| it.topic() != topic);
         let own = verdict.suspected.iter().filter(|it| is_late && it.topic() == topic);
-        let others = own
-            .flat_map(|it| it.hops())
-            .map(|it| &it.switch)
-            .filter(|&it| Some(it) != opened.switch.as_ref());
-        Ok(others.filter(|it| self.may_hide(it, opened.unix_ms)).cloned().collect())
+        let others = own.flat_map(|it| it.hops()).map(|it| &it.switch);
+        let others = BTreeSet::from_iter(others.filter(|&it| Some(it) != opened.switch.as_ref()));
+        if others.is_empty() {
+            return Ok(BTreeSet::new());
+        }
+        // A sample that has begun anew may have kept its earlier time.
+        let stamped_ms = step_at(ledger, opened.position)?.stamp.map_or(0, |it| it.at_us / 1000);
+        let unix_ms = opened.unix_ms.max(stamped_ms);
+        Ok(others.into_iter().filter(|it| self.may_hide(it, unix_ms)).cloned().collect())
+    }
+}
+
+impl Pages {
+    /// Has the samples looked at again whose switches may have come to be known.
+    pub(super) fn follow_blind_spots(&mut self, head: &Head, conditions: &Conditions) {
+        let before = self.blindness.restored().cloned();
+        self.blindness.update(conditions, head.stored);
+        let (blindness, restored) = (&self.blindness, self.blindness.restored());
+        // Any resync may complete a path into the fault.
+        let has_news = before.as_ref() != restored && self.restore().is_some();
+        for Sample { awaited, opened, .. } in &mut self.samples {
+            let is_restored = |it: &Name| restored.is_some_and(|all| all.contains(it));
+            awaited
+                .retain(|it| !has_news && (is_restored(it) || blindness.may_hide(it, opened.unix_ms)));
+        }
+    }
+
+    /// Says for which switches each of the samples waits. They stand on the cut `at`.
+    pub(super) fn find_awaited(
+        &self,
+        samples: &mut [Sample],
+        ledger: &Ledger,
+        at: Position,
+    ) -> Result<(), Error> {
+        for sample in samples.iter_mut() {
+            sample.awaited = self.blindness.late_for(sample, ledger)?;
+        }
+        if self.restore().is_none() || self.blindness.is_resynced() {
+            return Ok(());
+        }
+        let network = network_of(ledger)?;
+        let all = || network.switches().map(|(_, it)| it.name.clone()).collect();
+        let restored = self.blindness.restored().cloned().unwrap_or_else(all);
+        let probes = Vec::from_iter(samples.iter().map(|it| Probe::of(&it.fault.witness)));
+        let mut known = tables_for(ledger, at, &probes)?;
+        let mut entries = Vec::new();
+        for (id, switch) in network.switches() {
+            match restored.contains(&switch.name) {
+                true => known.load(id, &[Op::Clear]),
+                false => entries.extend((!switch.transit || switch.edge_ports().next().is_some()).then_some(id)),
+            }
+        }
+        for sample in samples {
+            let witness = &sample.fault.witness;
+            let hops = witness.paths.iter().flat_map(|it| match it.end {
+                End::Loop if witness.kind == Kind::Loop => it.cycle(),
+                _ => &it.hops,
+            });
+            let mut own = BTreeSet::from_iter(hops.map(|it| &it.switch).filter(|&it| restored.contains(it)));
+            // A stored witness has no paths.
+            own.extend(restored.first().filter(|_| witness.paths.is_empty()));
+            let header = sample.header().resolve(&network);
+            let header = header.filter(|_| witness.kind == Kind::BlackHole && !own.is_empty());
+            // Its witness is only one of the ways into a black hole.
+            let has_a_known_way = header.is_some_and(|header| {
+                let last = witness.hops().last().and_then(|it| network.switch_id(&it.switch));
+                let is_owed = sample.is_lost_everywhere() || sample.is_listed && !sample.steps.is_empty();
+                let must_cross = witness.finding == Some(Row::DeadEnd) && !is_owed;
+                let from = entries.iter().copied().filter(|&it| !must_cross || Some(it) != last);
+                known.ends_from(&header, &Vec::from_iter(from)).into_iter().any(|(switch, end)| {
+                    end.is_lost()
+                        && !restored.contains(network.switch_name(switch))
+                        && (is_owed || Some(switch) == last)
+                })
+            });
+            let own = Vec::from_iter(own.into_iter().filter(|_| !has_a_known_way).cloned());
+            sample.awaited.extend(own);
+        }
+        Ok(())
     }
 }
 

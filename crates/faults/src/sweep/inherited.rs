@@ -1,223 +1,233 @@
-//! What a restored log takes over from the [`Debts`] of a log that was given up.
+//! What a restored log takes over from the [`Debts`] of the logs that it has lost.
+//!
+//! It is the union of what they owed, less what a later log has retired. Generations order the two, so
+//! neither a clock nor the order in which copies turn up matters.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use hopcheck_cluster::message::Restore;
-use hopcheck_model::{Header, KeyRange, Match, Moment, Network, Position, Scope, VrfId};
+use hopcheck_model::{Expect, KeyRange, Match, Moment, Name, Network, Position, Prefix, Scope};
+use serde::{Deserialize, Serialize};
 
 use super::Debts;
-use super::accepted::{Accepted, Suspended, tidy};
-use super::headers::Headers;
-use super::owed::{Owed, Part};
-use super::ranges::{difference, intersection, prefixes, union};
-use super::restored::SinceRestore;
+use super::headers::fields_of;
+use super::owed::{Demand, Owed, Part};
+use super::ranges::{RangeMap, as_prefixes, destinations, difference, intersection, union};
 
-impl Owed {
-    pub fn is_inherited(&self) -> bool {
-        is_inherited(self.is_adopted, &self.since)
+/// What a lost log owed in one VRF. Its parts have that log's number for the VRF.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Inherited {
+    /// Of the log that saw the loss, or a later one.
+    generation: u64,
+    pub vrf: Name,
+    /// An alert told of it. That names no step, and no more of a header than its destination.
+    has_paged: bool,
+    owed: Owed,
+}
+
+/// What a step has retired, whether or not it was owed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Retired {
+    pub position: Position,
+    /// It holds for the debts whose headers these cover, and whose routes are no longer than `length`.
+    pub fields: Match,
+    pub length: u8,
+    pub within: Scope,
+}
+
+/// All that has been retired since the first restore. It grows with the address space, and not with time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Retirements(Vec<Retirement>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Retirement {
+    terms: Terms,
+    #[serde(with = "as_prefixes")]
+    within: Scope,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Terms {
+    /// It holds for the debts of earlier ones.
+    generation: u64,
+    fields: Match,
+    length: u8,
+    /// A waiver retires only what has paged.
+    is_waiver: bool,
+}
+
+impl Inherited {
+    /// What is due in a record of this generation.
+    pub fn of_record(debts: &Debts, generation: u64, is_known: bool) -> Vec<Self> {
+        let mut all = Vec::new();
+        for owed in debts.owed.iter().filter(|it| it.is_due() && (it.is_adopted || !is_known)) {
+            let mut by_vrf = BTreeMap::<_, Vec<_>>::new();
+            owed.parts.iter().for_each(|it| by_vrf.entry(it.vrf).or_default().push(*it));
+            for (vrf, parts) in by_vrf {
+                let Some(vrf) = debts.vrfs.get(vrf.index()).cloned() else { continue };
+                let generation = generation.saturating_sub(owed.is_adopted.into());
+                let owed = Owed { parts, is_adopted: true, ..owed.clone() };
+                all.push(Self { generation, vrf, has_paged: false, owed });
+            }
+        }
+        all
     }
 
-    /// Whether nothing from before the last restore has retired it.
-    pub fn was_due(&self, since_restore: Option<&SinceRestore>) -> bool {
-        self.retired_by.iter().all(|it| since_restore.is_some_and(|own| own.has(it, self)))
+    pub fn of_alert(vrf: Name, prefixes: &[Prefix], since: &Moment, generation: u64) -> Option<Self> {
+        let mut debts = Debts::default();
+        prefixes.iter().for_each(|&dst| debts.owe(Default::default(), dst, since.clone()));
+        let owed = Owed { is_adopted: true, ..debts.owed.pop()? };
+        Some(Self { generation, vrf, has_paged: true, owed })
+    }
+
+    /// Puts the better informed first: the later log, and then a record before an alert.
+    pub fn rank(&self) -> impl Ord + use<> {
+        let Self { generation, vrf, has_paged, owed } = self;
+        let Moment { unix_ms, position, switch, .. } = &owed.since;
+        let step = (!unix_ms, *position, switch.clone());
+        (!generation, *has_paged, step, vrf.clone(), Vec::from_iter(self.prefixes()))
+    }
+
+    pub fn since(&self) -> &Moment {
+        &self.owed.since
+    }
+
+    pub fn prefixes(&self) -> impl Iterator<Item = Prefix> {
+        self.owed.parts.iter().map(|it| it.dst)
+    }
+
+    /// Drops what a waiver names, and says whether anything is left.
+    pub fn waive(&mut self, Expect { matching, .. }: &Expect) -> bool {
+        let Some(dst) = matching.dst.and_then(|it| it.as_prefix()) else { return true };
+        if matching.vrf.is_none() && fields_of(matching).covers(&self.owed.headers().matching) {
+            self.owed.parts.retain(|it| !(it.names.lost.covers(dst) && dst.covers(it.dst)));
+        }
+        !self.owed.parts.is_empty()
+    }
+
+    /// `None` if the network lacks its VRF.
+    fn placed(&self, network: &Network) -> Option<Owed> {
+        let vrf = network.past_vrf_id(&self.vrf)?;
+        let parts = self.owed.parts.iter().map(|it| Part { vrf, ..*it }).collect();
+        Some(Owed { parts, ..self.owed.clone() })
+    }
+}
+
+impl Retirements {
+    pub(crate) fn note_steps(&mut self, generation: u64, all: impl Iterator<Item = Retired>) {
+        let mut by_terms = BTreeMap::<_, Vec<_>>::new();
+        for Retired { fields, length, within, .. } in all {
+            let terms = Terms { generation, fields, length, is_waiver: false };
+            by_terms.entry(terms).or_default().push(within);
+        }
+        by_terms.into_iter().for_each(|(terms, all)| self.note(terms, &union(&all)));
+    }
+
+    /// If it isn't known that the waiver's destinations `have_paged`, an alert may yet show that.
+    pub(crate) fn note_waiver(
+        &mut self,
+        generation: u64,
+        (matching, have_paged): (&Match, bool),
+        network: &Network,
+    ) {
+        let Some(length) = matching.dst.and_then(|it| it.as_prefix()).map(|it| it.length()) else {
+            return;
+        };
+        let terms = Terms { generation, fields: fields_of(matching), length, is_waiver: !have_paged };
+        self.note(terms, &destinations(matching, network));
+    }
+
+    fn note(&mut self, terms: Terms, within: &Scope) {
+        match self.0.binary_search_by_key(&terms, |it| it.terms) {
+            Ok(at) => self.0[at].within = union([&self.0[at].within, within]),
+            Err(at) => self.0.insert(at, Retirement { terms, within: within.clone() }),
+        }
+    }
+
+    /// The destinations of a debt of this generation that they have retired.
+    fn of(&self, owed: &Owed, generation: u64, paged: &Scope) -> Scope {
+        let (fields, mut ranges) = (owed.headers().matching, Vec::new());
+        for Retirement { terms, within } in &self.0 {
+            if terms.generation > generation && terms.fields.covers(&fields) {
+                let named = owed.parts.iter().filter(|it| it.names.claimed.length() <= terms.length);
+                let own = Scope::from_iter(named.flat_map(|it| within.within(it.range())));
+                let own = if terms.is_waiver { intersection(&own, paged) } else { own };
+                ranges.extend(own.ranges());
+            }
+        }
+        ranges.into_iter().collect()
+    }
+
+    /// Divides what is inherited, in the order of its ranks, into the debts that stand and the
+    /// destinations that are retired. A destination that alerts show has only one debt.
+    fn divide(&self, all: &[Inherited], network: &Network) -> (Vec<(Owed, bool)>, Scope) {
+        let placed = Vec::from_iter(all.iter().filter_map(|it| Some((it, it.placed(network)?))));
+        let paged = placed.iter().filter(|it| it.0.has_paged).flat_map(|it| &it.1.parts);
+        let paged = Scope::from_iter(paged.map(Part::range));
+        let (mut standing, mut retired) = (Vec::new(), Vec::<KeyRange>::new());
+        for (Inherited { generation, has_paged, .. }, owed) in placed {
+            let own = self.of(&owed, *generation, &paged);
+            standing.extend(owed.within(&difference(&owed.scope(), &own)).map(|it| (it, *has_paged)));
+            retired.extend(own.ranges());
+        }
+        let owed = Scope::from_iter(standing.iter().flat_map(|it| &it.0.parts).map(Part::range));
+        (standing, difference(&retired.into_iter().collect(), &owed))
+    }
+
+    /// The inherited destinations that are no longer owed.
+    pub(crate) fn among(&self, all: &[Inherited], network: &Network) -> Scope {
+        self.divide(all, network).1
     }
 }
 
 impl Debts {
-    /// Has sweeps note what is retired after this restore, or stop that.
-    pub(crate) fn follow_restore(&mut self, restore: Option<Restore>) {
-        let known = self.since_restore.take();
-        self.since_restore = restore.map(|restore| {
-            let known = known.filter(|it| it.unix_s == restore.unix_s);
-            known.unwrap_or_else(|| SinceRestore::new(restore))
+    /// Owes what is inherited and not retired, unless it does so already.
+    pub(crate) fn inherit(&mut self, all: &[Inherited], retired: &Retirements, network: &Network) {
+        let mut known = BTreeMap::<Demand, RangeMap<()>>::new();
+        let note = |known: &mut BTreeMap<_, RangeMap<()>>, owed: &Owed| {
+            let own = known.entry(owed.demand.clone()).or_default();
+            owed.parts.iter().for_each(|it| own.insert(it.range(), ()));
+        };
+        self.owed.iter().filter(|it| it.is_due()).for_each(|it| note(&mut known, it));
+        for (owed, has_paged) in retired.divide(all, network).0 {
+            let alike = known.iter().filter(|it| has_paged || *it.0 == owed.demand);
+            let alike = alike.flat_map(|(_, own)| owed.parts.iter().flat_map(|it| own.within(it.range())));
+            let new = owed.within(&difference(&owed.scope(), &alike.map(|it| it.0).collect()));
+            new.iter().for_each(|it| note(&mut known, it));
+            self.owed.extend(new);
+        }
+    }
+
+    /// Forgets the debts in a scope that are inherited, or whose step `is_old_news`. Says whether any was.
+    pub(crate) fn forgive(&mut self, scope: &Scope, is_old_news: impl Fn(Position) -> bool) -> bool {
+        let old = self.owed.extract_if(.., |it| {
+            it.within(scope).is_some() && (it.is_adopted || is_old_news(it.since.position))
         });
+        let old = Vec::from_iter(old);
+        self.owed.extend(old.iter().filter_map(|it| it.within(&difference(&it.scope(), scope))));
+        !old.is_empty()
     }
 
-    /// Bounds those notes. It must have all that it inherits.
-    pub(crate) fn trim(&mut self) {
-        self.since_restore.iter_mut().for_each(SinceRestore::trim);
-    }
-
-    /// A lost log owed these.
-    pub(crate) fn note_inherited(&mut self, scope: &Scope) {
-        self.since_restore.iter_mut().for_each(|it| it.inherited = union([&it.inherited, scope]));
-    }
-
-    /// Takes over what a log owed that was given up. It knew what became of the backup's debts, so
-    /// those go. Restored tables may still claim what it lost, so each sweep until the resyncs needs this.
-    /// If it parted at a `fork` before the backup was made, this log knows better what became of those.
-    pub(crate) fn adopt_owed(&mut self, lost: &Debts, fork: Option<Position>, network: &Network) {
-        let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
-        self.owed.retain(|it| it.is_adopted || fork.is_some() || it.since.unix_ms > lost.swept_ms);
-        // The backup's last steps may have been dated only now, so what they retired gives way.
-        let is_newer = |it: &mut Owed| it.is_adopted || it.was_due(self.since_restore.as_ref());
-        let newer = Vec::from_iter(self.owed.extract_if(.., is_newer));
-        let is_its_own = |it: &&Owed| it.is_inherited() || Some(it.since.position) > fork;
-        for mut owed in lost.owed.iter().filter(is_its_own).cloned() {
-            let renumbered = |part: &Part| Some(Part { vrf: own_id(part.vrf)?, ..*part });
-            owed.parts = owed.parts.iter().filter_map(renumbered).collect();
-            self.owed.push(Owed { is_adopted: true, ..owed });
+    /// By root cause, the destinations for which it is expected.
+    pub(crate) fn excused(&self) -> BTreeMap<String, Scope> {
+        let mut all = BTreeMap::<String, Scope>::new();
+        for it in &self.accepted {
+            let own = all.entry(it.cause.clone()).or_default();
+            *own = union([&*own, &it.headers.within]);
         }
-        let due = self.owed.iter().filter(|it| it.is_adopted && it.retired_by.is_empty());
-        self.note_inherited(&due.flat_map(|it| &it.parts).map(Part::range).collect());
-        self.owed.extend(newer);
+        all
     }
 
-    /// The same, with what it had accepted. If the switches have yet to send their tables again, call
-    /// it once more after that.
-    pub fn adopt(&mut self, lost: Debts, network: &Network, is_resynced: bool) {
-        self.adopt_owed(&lost, None, network);
-        self.adopt_accepted(lost, |_| true, network, is_resynced);
+    /// Cuts what the steps through a position expected down to the destinations that are `left` of a root
+    /// cause's. Says whether that ended any.
+    pub(crate) fn end_excuses(&mut self, through: Position, left: impl Fn(&str, &Scope) -> Scope) -> bool {
+        let mut has_ended = false;
+        self.accepted.retain_mut(|it| {
+            let _ = through;
+            let own = left(&it.cause, &it.headers.within);
+            has_ended |= own != it.headers.within;
+            it.headers.within = own;
+            !it.headers.within.ranges().is_empty()
+        });
+        has_ended
     }
-
-    /// The backup's acceptances that it lacks have ended, if it `knows_of` their root causes.
-    pub(crate) fn adopt_accepted(
-        &mut self,
-        lost: Debts,
-        knows_of: impl Fn(&str) -> bool,
-        network: &Network,
-        is_resynced: bool,
-    ) {
-        let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
-        if lost.swept_ms > self.adopted_ms {
-            (self.adopted_ms, self.outdated) = (lost.swept_ms, self.accepted.clone());
-            self.outdated.retain(|it| knows_of(&it.cause));
-            // What was expected after the restore is newer still.
-            let newer =
-                self.since_restore.as_ref().map(SinceRestore::withdrawn).unwrap_or_default();
-            for Accepted { headers, .. } in &mut self.outdated {
-                headers.within = difference(&headers.within, &newer);
-            }
-        }
-        let own_header = |it: Header| Some(Header { vrf: own_id(it.vrf)?, ..it });
-        let own_scope = |scope: Scope| {
-            let routes = scope.ranges().iter().copied().flat_map(prefixes);
-            routes.filter_map(|(vrf, dst)| Some(KeyRange::of(own_id(vrf)?, dst))).collect()
-        };
-        let own_headers = |Headers { matching, within, except }| Headers {
-            matching: Match { vrf: None, ..matching },
-            within: own_scope(within),
-            except,
-        };
-        if lost.swept_ms == self.adopted_ms {
-            // What both have accepted isn't outdated.
-            for Accepted { cause, headers, .. } in &lost.accepted {
-                let Headers { matching, within, except } = own_headers(headers.clone());
-                let own = self
-                    .outdated
-                    .iter_mut()
-                    .filter(|it| it.cause == *cause)
-                    .map(|it| &mut it.headers);
-                let alike = own.filter(|it| it.matching == matching && it.except == except);
-                alike.for_each(|it| it.within = difference(&it.within, &within));
-            }
-        }
-        if is_resynced {
-            self.end_outdated();
-        }
-        if lost.swept_ms == self.adopted_ms {
-            let accepted = lost.accepted.into_iter();
-            self.accepted
-                .extend(accepted.map(|it| Accepted { headers: own_headers(it.headers), ..it }));
-            let provisional = lost.provisional.into_iter();
-            self.provisional
-                .extend(provisional.map(|it| Accepted { headers: own_headers(it.headers), ..it }));
-            let renumbered = |it: Suspended| {
-                Some(Suspended {
-                    header: own_header(it.header)?,
-                    headers: own_headers(it.headers),
-                    ..it
-                })
-            };
-            // The lost log knew what became of these, and its own name positions that are gone.
-            self.lapsed.clear();
-            self.suspended = lost.suspended.into_iter().filter_map(renumbered).collect();
-            self.losing = union([&self.losing, &own_scope(lost.losing)]);
-            self.denied.extend(lost.denied.into_iter().map(own_headers));
-        }
-        self.accepted = tidy(self.accepted.drain(..));
-    }
-
-    /// A lost log's record without its acceptances of these root causes.
-    pub(crate) fn less_acceptances(&self, causes: &BTreeSet<&str>) -> Self {
-        let mut own = self.clone();
-        own.accepted.retain(|it| !causes.contains(it.cause.as_str()));
-        // It may itself have been given up before its resyncs.
-        own.end_outdated();
-        own
-    }
-
-    fn end_outdated(&mut self) {
-        for Accepted { cause, headers, .. } in self.outdated.drain(..) {
-            let own = self.accepted.iter_mut().filter(|it| it.cause == cause);
-            own.for_each(|it| it.headers.within = difference(&it.headers.within, &headers.within));
-        }
-    }
-
-    /// Once an acceptance of the backup has ended, a later one of the same fault is this log's own.
-    pub(crate) fn trim_outdated(&mut self) {
-        self.outdated.retain(|it| !it.headers.within.ranges().is_empty());
-        for Accepted { cause, headers, .. } in &mut self.outdated {
-            let own = self.accepted.iter().filter(|it| it.cause == *cause);
-            headers.within =
-                intersection(&headers.within, &union(own.map(|it| &it.headers.within)));
-        }
-    }
-
-    /// Whether a sweep has read this step, and it is neither the backup's nor a first resync.
-    pub(crate) fn is_a_change_since_the_restore(&self, step: Position) -> bool {
-        let is_new =
-            |it: &SinceRestore| it.kept_through < step && !it.first_resyncs.contains(&step);
-        step <= self.swept && self.since_restore.as_ref().is_some_and(is_new)
-    }
-
-    pub(crate) fn is_a_first_resync(&self, step: Position) -> bool {
-        self.since_restore.as_ref().is_some_and(|it| it.first_resyncs.contains(&step))
-    }
-
-    pub(crate) fn follows_a_restore(&self) -> bool {
-        self.since_restore.is_some()
-    }
-
-    /// Just what it accepts and isn't outdated, if this is the newest record that it has adopted.
-    pub(crate) fn adopted_acceptances(&self, lost: &Debts) -> Option<Self> {
-        let accepted = || self.less_acceptances(&BTreeSet::new()).accepted;
-        (lost.swept_ms == self.adopted_ms).then(|| Self { accepted: accepted(), ..Self::default() })
-    }
-
-    pub(crate) fn take_acceptances(&mut self, other: &Debts, of_cause: impl Fn(&str) -> bool) {
-        self.accepted.extend(other.accepted.iter().filter(|it| of_cause(&it.cause)).cloned());
-    }
-
-    pub(crate) fn has_a_first_resync_after(&self, step: Position) -> bool {
-        self.since_restore.as_ref().is_some_and(|it| it.first_resyncs.last() > Some(&step))
-    }
-
-    pub(crate) fn is_of_the_backup(&self, step: Position) -> bool {
-        self.since_restore.as_ref().is_some_and(|it| step <= it.kept_through)
-    }
-
-    pub(crate) fn adopted_ms(&self) -> u64 {
-        self.adopted_ms
-    }
-
-    /// Whether it is owed, or has been retired only since the last restore.
-    pub(crate) fn accounts_for(&self, header: &Header) -> bool {
-        self.owed.iter().any(|it| it.holds(header) && it.was_due(self.since_restore.as_ref()))
-    }
-
-    /// Takes from the last sweep's record what a sweep leaves as it is.
-    pub(super) fn carry_inherited(&mut self, last: &Debts) {
-        (self.adopted_ms, self.outdated) = (last.adopted_ms, last.outdated.clone());
-    }
-
-    pub(super) fn merge_inherited(&mut self, other: &mut Debts) {
-        let both = self.since_restore.iter_mut().zip(other.since_restore.take());
-        both.for_each(|(own, it)| own.merge(it));
-    }
-}
-
-/// Whether a debt comes from a lost log: from its record, or from an alert, which names no step.
-pub(super) fn is_inherited(is_adopted: bool, since: &Moment) -> bool {
-    is_adopted || since.position == Position(0)
 }
