@@ -32,6 +32,11 @@ pub struct Standing {
 }
 
 impl UnmodelledIndex {
+    /// Where the tables were read.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
     /// Whether the routes are worth reading, if the shards know of so many switches with such rules.
     /// They don't say whether a switch's are declared, or stand for broken premises.
     pub fn may_lack_outdated(&self, switches: u64) -> bool {

@@ -37,9 +37,7 @@ use std::sync::Arc;
 use hopcheck_ledger::{Error, Ledger, Placed};
 use hopcheck_model::{Network, Position};
 
-pub use alerts::{
-    Addressee, Listed, Notification, Outbox, Situation, is_alertmanager,
-};
+pub use alerts::{Addressee, Listed, Notification, Outbox, Situation, is_alertmanager};
 pub use pages::{Conditions, Errand, Loss, LostAlert, Pages, Paging, earlier};
 pub use register::Register;
 pub use tracker::{Limits, Tracker};

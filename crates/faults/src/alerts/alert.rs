@@ -108,7 +108,8 @@ impl Alert {
 
     /// For the prefixes that a lost log owed in a VRF which the restored network lacks.
     pub fn of_missing_vrf(vrf: &str, loss: Loss, since_ms: u64) -> Self {
-        let summary = format!("the restored network lacks the VRF {vrf}, which had lost destinations");
+        let summary =
+            format!("the restored network lacks the VRF {vrf}, which had lost destinations");
         let mut alert = Self::new(FAULT, "critical", &summary, since_ms);
         alert.labels.insert("fault".into(), digest(&summary));
         alert.labels.insert("kind".into(), Kind::BlackHole.to_string());

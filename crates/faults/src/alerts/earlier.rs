@@ -54,7 +54,8 @@ impl From<Stored> for Outbox {
             waived,
             lost,
         } = stored;
-        let (mut alerts, mut ids, mut only) = (BTreeMap::new(), BTreeMap::new(), Webhook::default());
+        let (mut alerts, mut ids, mut only) =
+            (BTreeMap::new(), BTreeMap::new(), Webhook::default());
         let mut lost = Vec::from_iter(waived.into_iter().chain(lost));
         for (key, StoredEntry { mut entry, ended_ms, is_due, held }) in entries {
             if let Some(ended_ms) = ended_ms {

@@ -10,7 +10,8 @@ use super::{Alert, BACKDATED_MS, Firing, Listed, Outbox};
 
 /// An alert that is missing once may only have met a restart.
 const MISSES: u8 = 2;
-const MADE_ROOM: &str = "the Alertmanager has too many alerts of this name, and a critical one needs the room";
+const MADE_ROOM: &str =
+    "the Alertmanager has too many alerts of this name, and a critical one needs the room";
 
 /// Which of the alerts that one Alertmanager has taken it really has. Each is known by its id.
 #[derive(Clone, Debug, Default)]
@@ -25,7 +26,8 @@ pub(super) struct Checks {
 
 impl Checks {
     pub fn dropped<'a>(&'a self, firing: &'a Firing) -> impl Iterator<Item = &'a String> {
-        let all = self.misses.iter().filter(|&(id, &count)| count >= MISSES && firing.contains_key(id));
+        let all =
+            self.misses.iter().filter(|&(id, &count)| count >= MISSES && firing.contains_key(id));
         all.map(|it| it.0)
     }
 }
@@ -56,7 +58,11 @@ impl Outbox {
                 continue;
             }
             match self.has_ended(&alert) {
-                true => self.webhooks.entry(url.into()).or_default().owe_end(alert, now_ms.saturating_sub(BACKDATED_MS)),
+                true => self
+                    .webhooks
+                    .entry(url.into())
+                    .or_default()
+                    .owe_end(alert, now_ms.saturating_sub(BACKDATED_MS)),
                 false => self.take_listed(url, alert, now_ms),
             }
         }
@@ -66,8 +72,11 @@ impl Outbox {
     fn post_the_dropped(&mut self, url: &str, listed: &BTreeMap<String, Alert>, now_ms: u64) {
         let webhook = self.webhooks.get_mut(url).expect("it has just been listed");
         let Checks { sought, misses, .. } = &mut webhook.checks;
-        misses.retain(|id, _| self.alerts.contains_key(id) && !(sought.contains(id) && listed.contains_key(id)));
-        let mut spare = Vec::from_iter(listed.keys().filter_map(|id| self.alerts.get(id)).map(|it| &it.alert));
+        misses.retain(|id, _| {
+            self.alerts.contains_key(id) && !(sought.contains(id) && listed.contains_key(id))
+        });
+        let mut spare =
+            Vec::from_iter(listed.keys().filter_map(|id| self.alerts.get(id)).map(|it| &it.alert));
         spare.retain(|it| !it.is_critical() && !misses.contains_key(&it.id()));
         for id in take(sought).into_iter().filter(|it| !listed.contains_key(it)) {
             let Some(alert) = self.alerts.get(&id).map(|it| &it.alert) else { continue };

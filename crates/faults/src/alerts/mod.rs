@@ -295,7 +295,8 @@ impl Outbox {
         (entry.reason, entry.over) = (Some(alert.reason()), None);
         let was_lost = entry.is_lost;
         // What it leaves out may stand on a switch that has yet to resync.
-        let is_partial = self.resync.is_some() && !entry.is_quiet && !alert.names_all_of(&entry.alert);
+        let is_partial =
+            self.resync.is_some() && !entry.is_quiet && !alert.names_all_of(&entry.alert);
         entry.is_lost &= is_partial || entry.is_cut_short();
         if entry.is_cut_short() || entry.is_lost && entry.alert.names_all_of(&alert) {
             return;
@@ -303,8 +304,11 @@ impl Outbox {
         entry.is_lost |= alert.is_inherited;
         // A receiver knows it by its labels.
         let Alert { labels, cluster, serial, starts_ms, .. } = entry.alert.clone();
-        let earlier = replace(&mut entry.alert, Alert { labels, cluster, serial, starts_ms, ..alert });
-        let is_news = take(&mut entry.is_quiet) || was_lost && !entry.is_lost || entry.alert.says_more_than(&earlier);
+        let earlier =
+            replace(&mut entry.alert, Alert { labels, cluster, serial, starts_ms, ..alert });
+        let is_news = take(&mut entry.is_quiet)
+            || was_lost && !entry.is_lost
+            || entry.alert.says_more_than(&earlier);
         for (url, webhook) in self.webhooks.iter_mut().filter(|(_, it)| it.left_ms.is_none()) {
             // Only an Alertmanager is told what is owed.
             if is_news || is_alertmanager(url) && entry.alert.loss != earlier.loss {

@@ -139,7 +139,16 @@ impl Listed {
         let starts = starts.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         let starts_ms = starts.unwrap_or_default().as_millis() as u64;
         let is_own = annotations.remove(SOURCE).is_some_and(|it| it == source);
-        is_own.then_some(Alert { labels, cluster, serial, annotations, starts_ms, loss, losses, ..Alert::default() })
+        is_own.then_some(Alert {
+            labels,
+            cluster,
+            serial,
+            annotations,
+            starts_ms,
+            loss,
+            losses,
+            ..Alert::default()
+        })
     }
 }
 

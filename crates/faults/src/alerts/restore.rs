@@ -142,7 +142,8 @@ impl Outbox {
         let mut all = Vec::new();
         for alert in self.lost.iter().filter(|it| it.fault().is_some()) {
             let generation = alert.serial.map_or(0, |it| it.generation);
-            let own = |loss| LostAlert { generation, starts_ms: alert.starts_ms, loss, cause: None };
+            let own =
+                |loss| LostAlert { generation, starts_ms: alert.starts_ms, loss, cause: None };
             for Witnessed { header, from, destinations, undo } in &alert.losses {
                 let was_delivered =
                     alert.is_critical() && !alert.is_of_a_loop() && !from.is_empty();
@@ -179,7 +180,12 @@ impl Outbox {
             is_told && (alert.fault().is_none() || alert.named().any(|dst| names(it, dst)))
         });
         let (index, _) = near.min_by_key(|(_, Entry { alert: own, is_quiet, .. })| {
-            (*is_quiet, !own.names_all_of(alert), own.fault() != alert.fault(), own.labels != alert.labels)
+            (
+                *is_quiet,
+                !own.names_all_of(alert),
+                own.fault() != alert.fault(),
+                own.labels != alert.labels,
+            )
         })?;
         Some(unclaimed.swap_remove(index))
     }

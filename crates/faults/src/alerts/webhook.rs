@@ -91,7 +91,9 @@ impl Webhook {
     pub fn take_ends_without_serials(&mut self) -> Vec<Alert> {
         self.sent_ends.retain(|it| it.0.serial.is_some());
         self.last_ends.retain(|_, it| it.0.serial.is_some());
-        let owed = self.news.extract_if(.., |_, it| it.end.as_ref().is_some_and(|end| end.0.serial.is_none()));
+        let owed = self
+            .news
+            .extract_if(.., |_, it| it.end.as_ref().is_some_and(|end| end.0.serial.is_none()));
         owed.filter_map(|(_, it)| Some(it.end?.0)).collect()
     }
 
@@ -99,8 +101,10 @@ impl Webhook {
     pub fn rename(&mut self, ids: &BTreeMap<String, String>) {
         let news = take(&mut self.news).into_iter();
         let (ends, others): (Vec<_>, Vec<_>) = news.partition(|it| it.1.end.is_some());
-        self.news.extend(ends.into_iter().filter_map(|(_, it)| Some((it.end.as_ref()?.0.id(), it))));
-        self.news.extend(others.into_iter().filter_map(|(key, it)| Some((ids.get(&key)?.clone(), it))));
+        self.news
+            .extend(ends.into_iter().filter_map(|(_, it)| Some((it.end.as_ref()?.0.id(), it))));
+        self.news
+            .extend(others.into_iter().filter_map(|(key, it)| Some((ids.get(&key)?.clone(), it))));
     }
 
     pub fn wants_listing(&self) -> bool {

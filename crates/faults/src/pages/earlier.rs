@@ -80,8 +80,9 @@ pub(super) type Unplaced = BTreeMap<Name, Vec<(u64, Option<Name>, Prefix)>>;
 
 impl Pages {
     pub(super) fn upgrade_inheritance(&mut self) {
-        let of_alert =
-            |loss, starts_ms| Vec::from_iter(LostAlert { loss, starts_ms, ..Default::default() }.debts());
+        let of_alert = |loss, starts_ms| {
+            Vec::from_iter(LostAlert { loss, starts_ms, ..Default::default() }.debts())
+        };
         let mut debts = Vec::new();
         for Inherited { source } in self.inherited.drain(..) {
             debts.extend(match source {

@@ -5,7 +5,6 @@
 //! fault that was mended and came back since, so it keeps only the excuses that they had kept.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::take;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -97,6 +96,28 @@ impl Inheritance {
         self.received += 1;
     }
 
+    /// Ends the backup's excuses that a lost log had seen end. Says whether there were any.
+    fn end_excuses(&self, debts: &mut Debts, kept_through: Position, network: &Network) -> bool {
+        let mut has_ended = false;
+        for (through, left) in &self.excused {
+            has_ended |= debts.end_excuses(*through, |cause, within| {
+                left.get(cause).map(|it| intersection(it, within)).unwrap_or_default()
+            });
+        }
+        for (unexpected, prefixes) in &self.unexpected {
+            // An alert doesn't say in which VRF.
+            let in_vrf = |(vrf, _)| prefixes.iter().map(move |&it| KeyRange::of(vrf, it));
+            let all = match prefixes.is_empty() {
+                true => Scope::everything(),
+                false => network.vrfs().flat_map(in_vrf).collect(),
+            };
+            has_ended |= debts.end_excuses(kept_through, |cause, within| {
+                if cause == unexpected { difference(within, &all) } else { within.clone() }
+            });
+        }
+        has_ended
+    }
+
     fn debts_in<'a>(&'a self, network: &'a Network) -> impl Iterator<Item = &'a Inherited> {
         self.debts.iter().filter(|it| network.past_vrf_id(&it.vrf).is_some())
     }
@@ -135,8 +156,10 @@ impl Pages {
     /// Takes in a log node's copy from before a restore.
     pub fn handle_lost(&mut self, mut copy: Pages) {
         copy.upgrade_inheritance();
-        let (own, generation) =
-            (self.lineage.log.clone().unwrap_or_default(), copy.restore().map_or(0, |it| it.unix_s));
+        let (own, generation) = (
+            self.lineage.log.clone().unwrap_or_default(),
+            copy.restore().map_or(0, |it| it.unix_s),
+        );
         let log = copy.lineage.log.unwrap_or(Ancestry { restores: Vec::new(), ..own.clone() });
         let fork = own.fork(&log).unwrap_or_default();
         let (swept, ahead) = (copy.debts.swept(), copy.ahead.swept());
@@ -182,7 +205,12 @@ impl Pages {
     }
 
     /// Notes the waivers that no sweep has weighed, and those among them that are `retiring`.
-    pub(super) fn note_waivers(&mut self, fresh: &[&Waiver], retiring: &[Waiver], network: &Network) {
+    pub(super) fn note_waivers(
+        &mut self,
+        fresh: &[&Waiver],
+        retiring: &[Waiver],
+        network: &Network,
+    ) {
         let Some(&Restore { unix_s, .. }) = self.restore() else { return };
         let all = fresh.iter().map(|&it| (it, false)).chain(retiring.iter().map(|it| (it, true)));
         for (Waiver { expect, granted_us, .. }, has_paged) in all {
@@ -203,7 +231,8 @@ impl Pages {
         (ledger, network): (&Ledger, &Network),
     ) {
         let Asked { inherited: Given { received, vrfs }, in_force, .. } = asked;
-        let began_resynced = asked.is_resynced && self.answered.as_ref().is_some_and(|it| it.is_resynced);
+        let began_resynced =
+            asked.is_resynced && self.answered.as_ref().is_some_and(|it| it.is_resynced);
         let last = self.restore().map(|it| (it.unix_s, it.kept_through));
         // Until the first restore there is nothing to note.
         let (unix_s, kept_through) = last.unwrap_or((0, self.debts.swept()));
@@ -212,31 +241,19 @@ impl Pages {
         if !retired.is_empty() {
             Arc::make_mut(&mut self.retirements).note_steps(unix_s, retired.into_iter());
         }
-        let Inheritance { debts, unexpected, excused, retired, settled, .. } = &mut self.inheritance;
-        *retired = self.retirements.among(debts, network);
-        let mut has_changed = self.debts.forgive(retired, |it| is_first_resync(it, kept_through, ledger));
-        for (through, left) in excused.iter() {
-            has_changed |= self.debts.end_excuses(*through, |cause, within| {
-                left.get(cause).map(|it| intersection(it, within)).unwrap_or_default()
-            });
-        }
-        for (its_cause, prefixes) in unexpected.iter() {
-            // An alert doesn't say in which VRF.
-            let ranges = network.vrfs().flat_map(|(vrf, _)| prefixes.iter().map(move |&it| KeyRange::of(vrf, it)));
-            let all = if prefixes.is_empty() { Scope::everything() } else { ranges.collect() };
-            has_changed |= self.debts.end_excuses(kept_through, |cause, within| {
-                if cause == its_cause { difference(within, &all) } else { within.clone() }
-            });
-        }
+        let own = &mut self.inheritance;
+        own.retired = self.retirements.among(&own.debts, network);
+        let is_old_news = |step| is_first_resync(step, kept_through, ledger);
+        let has_changed = self.debts.forgive(&own.retired, is_old_news)
+            | own.end_excuses(&mut self.debts, kept_through, network);
         self.is_stale |= has_changed;
-        if began_resynced && !has_changed && *received == self.inheritance.received {
-            (*settled, _, _) = (*received, take(unexpected), take(excused));
-            debts.retain(|it| !vrfs.contains(&it.vrf));
-            self.inheritance.missing = debts.iter().map(|it| it.vrf.clone()).collect();
+        if began_resynced && !has_changed && *received == own.received {
+            own.debts.retain(|it| !vrfs.contains(&it.vrf));
+            own.missing = own.debts.iter().map(|it| it.vrf.clone()).collect();
+            (own.settled, own.unexpected, own.excused) = (*received, BTreeSet::new(), Vec::new());
         }
         let waived = in_force.iter().map(|it| &it.expect).filter(|it| it.kind == Kind::BlackHole);
-        let waived = waived.map(|it| it.matching).filter(|_| !self.inheritance.missing.is_empty());
-        self.inheritance.waived = waived.collect();
+        own.waived = waived.map(|it| it.matching).filter(|_| !own.missing.is_empty()).collect();
     }
 
     /// Of the samples that would fire, returns those that do, and keeps those that wait. A sweep samples

@@ -128,8 +128,9 @@ impl Pages {
         let has_news = before.as_ref() != restored && self.restore().is_some();
         for Sample { awaited, opened, .. } in &mut self.samples {
             let is_restored = |it: &Name| restored.is_some_and(|all| all.contains(it));
-            awaited
-                .retain(|it| !has_news && (is_restored(it) || blindness.may_hide(it, opened.unix_ms)));
+            awaited.retain(|it| {
+                !has_news && (is_restored(it) || blindness.may_hide(it, opened.unix_ms))
+            });
         }
     }
 
@@ -155,7 +156,9 @@ impl Pages {
         for (id, switch) in network.switches() {
             match restored.contains(&switch.name) {
                 true => known.load(id, &[Op::Clear]),
-                false => entries.extend((!switch.transit || switch.edge_ports().next().is_some()).then_some(id)),
+                false => entries.extend(
+                    (!switch.transit || switch.edge_ports().next().is_some()).then_some(id),
+                ),
             }
         }
         for sample in samples {
@@ -164,7 +167,8 @@ impl Pages {
                 End::Loop if witness.kind == Kind::Loop => it.cycle(),
                 _ => &it.hops,
             });
-            let mut own = BTreeSet::from_iter(hops.map(|it| &it.switch).filter(|&it| restored.contains(it)));
+            let mut own =
+                BTreeSet::from_iter(hops.map(|it| &it.switch).filter(|&it| restored.contains(it)));
             // A stored witness has no paths.
             own.extend(restored.first().filter(|_| witness.paths.is_empty()));
             let header = sample.header().resolve(&network);
@@ -172,7 +176,8 @@ impl Pages {
             // Its witness is only one of the ways into a black hole.
             let has_a_known_way = header.is_some_and(|header| {
                 let last = witness.hops().last().and_then(|it| network.switch_id(&it.switch));
-                let is_owed = sample.is_lost_everywhere() || sample.is_listed && !sample.steps.is_empty();
+                let is_owed =
+                    sample.is_lost_everywhere() || sample.is_listed && !sample.steps.is_empty();
                 let must_cross = witness.finding == Some(Row::DeadEnd) && !is_owed;
                 let from = entries.iter().copied().filter(|&it| !must_cross || Some(it) != last);
                 known.ends_from(&header, &Vec::from_iter(from)).into_iter().any(|(switch, end)| {

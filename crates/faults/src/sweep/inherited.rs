@@ -72,7 +72,12 @@ impl Inherited {
         all
     }
 
-    pub fn of_alert(vrf: Name, prefixes: &[Prefix], since: &Moment, generation: u64) -> Option<Self> {
+    pub fn of_alert(
+        vrf: Name,
+        prefixes: &[Prefix],
+        since: &Moment,
+        generation: u64,
+    ) -> Option<Self> {
         let mut debts = Debts::default();
         prefixes.iter().for_each(|&dst| debts.owe(Default::default(), dst, since.clone()));
         let owed = Owed { is_adopted: true, ..debts.owed.pop()? };
@@ -132,7 +137,8 @@ impl Retirements {
         let Some(length) = matching.dst.and_then(|it| it.as_prefix()).map(|it| it.length()) else {
             return;
         };
-        let terms = Terms { generation, fields: fields_of(matching), length, is_waiver: !have_paged };
+        let terms =
+            Terms { generation, fields: fields_of(matching), length, is_waiver: !have_paged };
         self.note(terms, &destinations(matching, network));
     }
 
@@ -148,7 +154,8 @@ impl Retirements {
         let (fields, mut ranges) = (owed.headers().matching, Vec::new());
         for Retirement { terms, within } in &self.0 {
             if terms.generation > generation && terms.fields.covers(&fields) {
-                let named = owed.parts.iter().filter(|it| it.names.claimed.length() <= terms.length);
+                let named =
+                    owed.parts.iter().filter(|it| it.names.claimed.length() <= terms.length);
                 let own = Scope::from_iter(named.flat_map(|it| within.within(it.range())));
                 let own = if terms.is_waiver { intersection(&own, paged) } else { own };
                 ranges.extend(own.ranges());
@@ -166,7 +173,8 @@ impl Retirements {
         let (mut standing, mut retired) = (Vec::new(), Vec::<KeyRange>::new());
         for (Inherited { generation, has_paged, .. }, owed) in placed {
             let own = self.of(&owed, *generation, &paged);
-            standing.extend(owed.within(&difference(&owed.scope(), &own)).map(|it| (it, *has_paged)));
+            standing
+                .extend(owed.within(&difference(&owed.scope(), &own)).map(|it| (it, *has_paged)));
             retired.extend(own.ranges());
         }
         let owed = Scope::from_iter(standing.iter().flat_map(|it| &it.0.parts).map(Part::range));
@@ -190,7 +198,8 @@ impl Debts {
         self.owed.iter().filter(|it| it.is_due()).for_each(|it| note(&mut known, it));
         for (owed, has_paged) in retired.divide(all, network).0 {
             let alike = known.iter().filter(|it| has_paged || *it.0 == owed.demand);
-            let alike = alike.flat_map(|(_, own)| owed.parts.iter().flat_map(|it| own.within(it.range())));
+            let alike =
+                alike.flat_map(|(_, own)| owed.parts.iter().flat_map(|it| own.within(it.range())));
             let new = owed.within(&difference(&owed.scope(), &alike.map(|it| it.0).collect()));
             new.iter().for_each(|it| note(&mut known, it));
             self.owed.extend(new);
@@ -198,7 +207,11 @@ impl Debts {
     }
 
     /// Forgets the debts in a scope that are inherited, or whose step `is_old_news`. Says whether any was.
-    pub(crate) fn forgive(&mut self, scope: &Scope, is_old_news: impl Fn(Position) -> bool) -> bool {
+    pub(crate) fn forgive(
+        &mut self,
+        scope: &Scope,
+        is_old_news: impl Fn(Position) -> bool,
+    ) -> bool {
         let old = self.owed.extract_if(.., |it| {
             it.within(scope).is_some() && (it.is_adopted || is_old_news(it.since.position))
         });
@@ -219,7 +232,11 @@ impl Debts {
 
     /// Cuts what the steps through a position expected down to the destinations that are `left` of a root
     /// cause's. Says whether that ended any.
-    pub(crate) fn end_excuses(&mut self, through: Position, left: impl Fn(&str, &Scope) -> Scope) -> bool {
+    pub(crate) fn end_excuses(
+        &mut self,
+        through: Position,
+        left: impl Fn(&str, &Scope) -> Scope,
+    ) -> bool {
         let mut has_ended = false;
         self.accepted.retain_mut(|it| {
             let _ = through;

@@ -17,7 +17,7 @@
 //! | `moves` | what each step did on its own switches |
 //! | `deliveries` | what of that was delivered, by the engine's word |
 //! | `owing`, `leaks`, `payment` | what that leaves owed, and what retires or pays it |
-//! | `ahead`, `restored` | what is owed before a sweep has said so, and retired since a restore |
+//! | `ahead` | what is owed before a sweep has said so |
 //! | `denials` | which losses go on counting behind a deny |
 //! | `expected` | the order of work for what was expected |
 //! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
@@ -50,7 +50,6 @@ mod owed;
 mod owing;
 mod payment;
 mod ranges;
-mod restored;
 mod shard;
 mod shuts;
 mod stand_in;
@@ -74,8 +73,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::ahead::debts_ahead;
 pub(crate) use self::claims::prefix_in_doubt;
 pub use self::debts::Debts;
+pub(crate) use self::inherited::Inherited;
+pub use self::inherited::{Retired, Retirements};
 pub use self::lookback::Lookback;
-pub(crate) use self::ranges::{intersection, union};
+pub(crate) use self::ranges::{difference, intersection, union};
 pub use self::stand_in::faults_if_wanted;
 use self::supply::{FromLedger, Source};
 pub use self::supply::{Snapshot, Supplier, Unsupplied};
@@ -173,6 +174,8 @@ pub struct Swept {
     /// The faults within the steps' own destinations, for root causes whose lists are cut short.
     #[serde(default)]
     pub grown: Vec<Fault>,
+    /// For the debts of a lost log, which may turn up later.
+    pub retired: Vec<Retired>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -412,10 +415,12 @@ impl Swept {
                 too_complex,
                 is_unsure,
                 grown,
+                retired,
                 ..
             } = part?;
             whole.is_unsure |= is_unsure;
             whole.grown.extend(grown);
+            whole.retired.extend(retired);
             whole.debts.merge(debts);
             whole.found.extend(found);
             whole.standing.extend(standing);

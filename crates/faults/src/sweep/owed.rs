@@ -72,6 +72,10 @@ impl Part {
 }
 
 impl Owed {
+    pub fn is_due(&self) -> bool {
+        self.retired_by.is_empty()
+    }
+
     pub fn scope(&self) -> Scope {
         self.parts.iter().map(Part::range).collect()
     }
@@ -144,13 +148,6 @@ impl Debts {
                 parts: vec![part],
             });
         }
-    }
-
-    /// What is owed and not retired, with the name of its VRF.
-    pub(crate) fn due(&self) -> impl Iterator<Item = (&Name, Prefix, &Moment)> {
-        let due = self.owed.iter().filter(|it| it.retired_by.is_empty());
-        let parts = due.flat_map(|it| it.parts.iter().map(move |part| (part, &it.since)));
-        parts.filter_map(|(part, since)| Some((self.vrfs.get(part.vrf.index())?, part.dst, since)))
     }
 
     /// The step that lost the header's destination, if that is owed.

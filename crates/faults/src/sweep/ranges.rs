@@ -30,7 +30,7 @@ pub(crate) fn intersection(a: &Scope, b: &Scope) -> Scope {
     few.ranges().iter().flat_map(|&range| many.within(range)).collect()
 }
 
-pub(super) fn difference(whole: &Scope, holes: &Scope) -> Scope {
+pub(crate) fn difference(whole: &Scope, holes: &Scope) -> Scope {
     whole.ranges().iter().flat_map(|&range| outside(range, holes)).collect()
 }
 

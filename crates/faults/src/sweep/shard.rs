@@ -74,7 +74,7 @@ pub(super) async fn sweep(
     }
     past.account.settle(&mut engine, &claims, sweep.now_ms);
     let gains = past.gains(&claims, &claimed, network);
-    let (since_restore, owed) = (past.account.since_restore.take(), past.account.close());
+    let (retired, owed) = (std::mem::take(&mut past.account.retired), past.account.close());
     // Nothing is due in a removed VRF, and no route to a loopback that is gone, until those are back.
     let (owed, dormant) = split(&owed, |it| match it.demand {
         Demand::RouteOn(_) => intersection(&it.scope(), &claimed),
@@ -125,7 +125,7 @@ pub(super) async fn sweep(
     let losing = denials::losing(findings.standing.iter().chain(&findings.waived), network);
     let losing = intersection(&losing, &scope);
     let vrfs = (0..network.vrf_slots() as u32).map(|it| network.vrf_name(VrfId(it)).clone());
-    let mut debts = Debts {
+    let debts = Debts {
         load: sweep.debts.load,
         swept: sweep.at,
         swept_ms: sweep.now_ms,
@@ -139,10 +139,8 @@ pub(super) async fn sweep(
         unused,
         denied: denials::within(denied, &losing),
         losing,
-        since_restore,
         ..debts
     };
-    debts.carry_inherited(&sweep.debts);
     Ok(Swept {
         debts,
         found: findings.found,
@@ -153,6 +151,7 @@ pub(super) async fn sweep(
         has_gap: sweep.has_gap,
         is_unsure: is_unsure || said.values().any(|it| !it.lost.unknown.ranges().is_empty()),
         grown: findings.grown,
+        retired,
     })
 }
 
@@ -196,7 +195,6 @@ impl Past {
         let leaks = Leaks::new(sweep, (said, claims), &scope);
         let mut switches = switches(sweep, source, window, leaks.scope()).await?;
         let (mut retiring, no_news) = (Vec::from_iter(&sweep.retiring), Said::default());
-        past.account.catch_up(&switches.network);
         for placed in window.steps() {
             let (position, step) = (placed.position, &*placed.step);
             for waiver in retiring.extract_if(.., |it| it.after < position) {

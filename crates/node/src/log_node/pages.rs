@@ -13,7 +13,7 @@ use hopcheck_cluster::message::Question;
 use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_cluster::{Responses, Uninstalled, has_base};
 use hopcheck_faults::sweep::Swept;
-use hopcheck_faults::{Conditions, Errand, Loss, Pages, Paging, awaits_a_resync};
+use hopcheck_faults::{Conditions, Errand, LostAlert, Pages, Paging};
 use hopcheck_ledger::{Base, Entry, Head};
 use hopcheck_model::Position;
 use parking_lot::Mutex;
@@ -28,6 +28,7 @@ use super::restores::ancestry;
 use crate::process::{contained, on_own_thread, thread_time};
 
 pub const BLOB: &str = "pages";
+const RETIREMENTS_BLOB: &str = "retirements";
 /// What release 0.6.0 had in its place.
 const ALARMS_BLOB: &str = "alarms";
 const ROUND_EVERY: Duration = Duration::from_millis(200);
@@ -62,7 +63,7 @@ pub struct Pager {
 /// What a part of the log had that a restore has lost.
 enum Lost {
     Record(Box<Pages>),
-    Alerts(Vec<(Loss, u64)>),
+    Alerts(Vec<LostAlert>),
 }
 
 impl Pager {
@@ -99,7 +100,7 @@ impl Pager {
     }
 
     /// Likewise what the lost alerts were about. Returns once that is in the log.
-    pub async fn hand_over_losses(&self, losses: Vec<(Loss, u64)>) -> Result<(), Stop> {
+    pub async fn hand_over_losses(&self, losses: Vec<LostAlert>) -> Result<(), Stop> {
         if losses.is_empty() {
             return Ok(());
         }
@@ -143,16 +144,15 @@ pub async fn upgrade(serving: &Background<'_>) {
 
 /// Never returns.
 pub async fn follow(serving: &Background<'_>) {
-    let (pages, now): (Pages, _) =
-        (load(&serving.node.ledger, BLOB).unwrap_or_default(), Instant::now());
-    serving
-        .leadership
-        .desk
-        .pager
-        .latest
-        .send_replace(Some(pages.paging(&serving.node.ledger.head()).into()));
+    let (ledger, now) = (&serving.node.ledger, Instant::now());
+    let stored: Pages = load(ledger, BLOB).unwrap_or_default();
+    let stored = stored.with_retirements(load(ledger, RETIREMENTS_BLOB).unwrap_or_default());
+    // Nobody may hear of a backup's outages.
+    let mut pages = stored.clone();
+    pages.handle_log(ancestry(serving.node));
+    serving.leadership.desk.pager.latest.send_replace(Some(pages.paging(&ledger.head()).into()));
     let mut driver = Driver {
-        stored: pages.clone(),
+        stored,
         pages: Arc::new(pages.into()),
         stored_at: now,
         has_changed: false,
@@ -223,17 +223,16 @@ impl<'a> Driver<'a> {
             let mut pages = self.pages.lock();
             match lost {
                 Lost::Record(lost) => pages.handle_lost(*lost),
-                Lost::Alerts(all) => {
-                    all.into_iter().for_each(|(loss, ms)| pages.handle_lost_alert(loss, ms))
-                }
+                Lost::Alerts(all) => pages.handle_lost_alerts(&all),
             }
             self.answered.push(giver);
             self.has_changed = true;
         }
-        let conditions = conditions(serving).await?;
+        // The blind spots must be as new as the verdicts that are sampled.
         let head = ledger.head();
+        let conditions = conditions(serving).await?;
         if is_sweepable(&head) {
-            self.look(serving, &conditions, swept).await?;
+            self.look(serving, (&head, &conditions), swept).await?;
         }
         self.publish(serving).await?;
         pager.note_progress(&head);
@@ -248,14 +247,14 @@ impl<'a> Driver<'a> {
     async fn look(
         &mut self,
         serving: &Background<'_>,
-        conditions: &Conditions,
+        (head, conditions): (&Head, &Conditions),
         swept: Option<(Swept, Uninstalled)>,
     ) -> Result<(), Stop> {
         let (ledger, started) = (serving.node.ledger.clone(), Instant::now());
         let has_work = {
             let mut pages = self.pages.lock();
             let was_paging = pages.is_paging();
-            pages.handle_progress(&ledger.head(), conditions);
+            pages.handle_progress(head, conditions);
             self.has_changed |= was_paging != pages.is_paging();
             self.look_at <= started && pages.has_work(&ledger, conditions)
         };
@@ -293,6 +292,9 @@ impl<'a> Driver<'a> {
         let is_due = has_moved && self.stored_at.elapsed() >= STORE_EVERY;
         if is_due || self.has_changed && self.pages.lock().has_news_for(&self.stored) {
             let copy = self.pages.lock().clone();
+            if copy.retirements() != self.stored.retirements() {
+                faults::store(serving, RETIREMENTS_BLOB, copy.retirements().clone()).await?;
+            }
             (self.stored, self.stored_at) = (store(serving, copy).await?, Instant::now());
         }
         if std::mem::take(&mut self.has_changed) {
@@ -307,7 +309,7 @@ impl<'a> Driver<'a> {
         // They are taken first, so that the sweep has all that they have seen.
         self.waiting.append(&mut desk.pager.waiting.lock());
         self.waiting.retain(|it| !it.is_closed());
-        let (conditions, head) = (conditions(serving).await?, ledger.head());
+        let (head, conditions) = (ledger.head(), conditions(serving).await?);
         let mut pages = self.pages.lock();
         if !pages.needs_a_sweep(&head, &conditions) {
             self.waiting.drain(..).for_each(|it| _ = it.send(()));
@@ -365,16 +367,12 @@ async fn sweep(serving: &Background<'_>, errand: Errand) -> Answer {
 async fn conditions(serving: &Background<'_>) -> Result<Conditions, Stop> {
     let settings = settings(&serving.node.ledger);
     let after_ms = (!settings.urls().is_empty()).then_some(settings.after_ms);
-    // Listing the blind switches takes the leader's time, and matters only after a restore.
-    let is_restored = serving.leadership.desk.pager.latest().is_some_and(|it| !it.has_inherited);
-    let has_suspects = serving.leadership.desk.pager.latest().is_some_and(|it| it.has_suspects());
-    let restore = ancestry(serving.node).restores.pop();
+    // Listing the blind switches takes the leader's time.
+    let lists = serving.leadership.desk.pager.latest().is_some_and(|it| it.needs_blind_spots());
     let conditions = serving.leadership.call(move |leader| Conditions {
         waivers: leader.waivers().iter().filter(|it| !it.is_for_unmodelled).cloned().collect(),
         after_ms,
-        restore,
-        awaits_a_resync: is_restored && awaits_a_resync(&leader.blind_statuses()),
-        blind: has_suspects.then(|| leader.blind_statuses()),
+        blind: lists.then(|| (leader.blind_statuses(), leader.last_placed())),
         retractions: leader.retractions(),
         now_ms: leader.now_us() / 1000,
     });

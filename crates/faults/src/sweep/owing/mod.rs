@@ -21,13 +21,12 @@ use super::debts::Debts;
 use super::deliveries::{MOST_VISITS, Said};
 use super::headers::{Headers, fields_of, only};
 use super::hidden::{Hidden, is_unmodelled};
-use super::inherited::is_inherited;
+use super::inherited::Retired;
 use super::moves::{FilterMove, Moves, RouteMove, leads_on};
 use super::owed::{Demand, Names, Owed, Part, Retirement, step_of};
 use super::ranges::{
     RangeMap, destinations, difference, host_of, in_vrf, intersection, outside, prefixes, union,
 };
-use super::restored::{SinceRestore, Withdrawal};
 
 const WHOLE: Demand = Demand::Delivery(Match::ANY);
 /// A debt remembers the first so many switches that withdrew it on purpose.
@@ -73,11 +72,9 @@ pub(super) struct Occasion<'a> {
 #[derive(Default)]
 pub(super) struct Account {
     debts: BTreeMap<Demand, RangeMap<Debt>>,
-    /// What a lost log owed. A resync that shows the same loss is no news.
-    inherited: BTreeMap<Demand, Scope>,
     repaid: Scope,
     given_up: BTreeMap<Name, RangeMap<()>>,
-    pub since_restore: Option<SinceRestore>,
+    pub retired: Vec<Retired>,
     pub hidden: Hidden,
     /// What was due when a waiver retired it.
     pub waived: Vec<Headers>,
@@ -86,9 +83,7 @@ pub(super) struct Account {
 impl Account {
     /// Of two debts for one destination, the later in the list counts.
     pub fn open(debts: &Debts, scope: &Scope) -> Self {
-        let notes = debts.since_restore.as_ref();
         let mut account = Self {
-            since_restore: notes.map(|it| it.within(scope)),
             hidden: Hidden::open(debts, scope),
             repaid: intersection(&debts.repaid, scope),
             ..Self::default()
@@ -97,11 +92,7 @@ impl Account {
             let own = account.given_up.entry(switch.clone()).or_default();
             intersection(all, scope).ranges().iter().for_each(|&it| own.insert(it, ()));
         }
-        for owed @ Owed { since, switch, demand, retired_by, is_adopted, parts } in &debts.owed {
-            if notes.is_some() && owed.is_inherited() && owed.was_due(notes) {
-                let known = account.inherited.entry(demand.clone()).or_default();
-                *known = union([&*known, &owed.scope()]);
-            }
+        for Owed { since, switch, demand, retired_by, is_adopted, parts } in &debts.owed {
             let since = Arc::new(since.clone());
             for part in parts {
                 let debt = Debt {
@@ -116,39 +107,6 @@ impl Account {
             }
         }
         account
-    }
-
-    /// Applies what has been said since a restore to the debts that were inherited after that.
-    pub fn catch_up(&mut self, network: &Network) {
-        let Some(notes) = self.since_restore.take() else { return };
-        let is_older = |it: &Debt| {
-            is_inherited(it.is_adopted, &it.since)
-                || notes.losing_resyncs.contains(&it.since.position)
-        };
-        let inherited = |it: &Headers| it.to(intersection(&it.within, &notes.inherited));
-        for (switch, withdrawals) in &notes.withdrawals {
-            for Withdrawal { length, expected } in withdrawals {
-                let retirement = Retirement { switch: switch.clone(), length: *length };
-                self.retire(&inherited(expected), (&retirement, false), is_older);
-            }
-        }
-        for Headers { matching, within, .. } in notes.given_up.iter().map(inherited) {
-            for &range in within.ranges() {
-                self.alter(range, |demand, debt| {
-                    (is_older(debt) && is_within(demand, &matching)).then_some(None)
-                });
-            }
-        }
-        for &matching in &notes.waived {
-            let all = Headers::new(matching, destinations(&matching, network));
-            self.waive(&inherited(&all), is_older);
-        }
-        self.since_restore = Some(notes);
-    }
-
-    /// Where to note a step, if it comes after a restore.
-    fn notes(&mut self, occasion: &Occasion) -> Option<&mut SinceRestore> {
-        self.since_restore.as_mut().filter(|it| it.kept_through < occasion.moment.position)
     }
 
     pub fn close(self) -> Vec<Owed> {
@@ -217,14 +175,6 @@ impl Account {
             self.follow_loopbacks(occasion, &expected.whole, route);
         }
         self.follow_given_up(occasion, &expected.whole, &routes);
-        let is_a_first_resync = self.notes(occasion).is_some_and(|it| it.note_resyncs(occasion));
-        if is_a_first_resync
-            && (occasion.may_have_lost || routes.iter().any(|it| occasion.loses(it)))
-        {
-            let notes = self.notes(occasion).expect("it follows a restore");
-            notes.losing_resyncs.insert(occasion.moment.position);
-        }
-        let known = if is_a_first_resync { self.inherited.clone() } else { BTreeMap::new() };
         let lost_before = occasion.is_a_retraction.then(|| {
             let witnessed = occasion.witness.map(|it| host_of(&it.header));
             let filtered = (!moves.filters.is_empty()).then_some(KeyRange::ALL);
@@ -233,12 +183,9 @@ impl Account {
                 routes.iter().map(|it| it.range).chain(witnessed).chain(filtered).chain(lost);
             union(&Vec::from_iter(ranges.map(|it| self.owed_or_repaid(it))))
         });
-        let news = |demand: &Demand, range: KeyRange| {
-            if let Some(lost) = &lost_before {
-                return lost.within(range).collect();
-            }
-            let known = [&WHOLE, demand].into_iter().filter_map(|it| known.get(it));
-            outside(range, &known.flat_map(|it| it.within(range)).collect())
+        let news = |_: &Demand, range: KeyRange| match &lost_before {
+            Some(lost) => lost.within(range).collect(),
+            None => vec![range],
         };
         for moved in routes.iter().filter(|it| occasion.loses(it)) {
             self.lose_behind_a_fence(occasion, &expected.whole, moved);
@@ -444,9 +391,8 @@ impl Account {
     }
 
     fn note_given_up(&mut self, occasion: &Occasion, matching: Match, range: KeyRange) {
-        if let Some(notes) = self.notes(occasion) {
-            notes.given_up.push(Headers::new(matching, range.into()));
-        }
+        let (position, fields) = (occasion.moment.position, fields_of(&matching));
+        self.retired.push(Retired { position, fields, length: u8::MAX, within: range.into() });
     }
 
     fn lose_route(&mut self, occasion: &Occasion, expected: &Scope, moved: &RouteMove) {
@@ -549,9 +495,10 @@ impl Account {
         for (range, &matching) in expected.within(moved.range) {
             let expected = Headers::new(matching, range.into());
             self.retire(&expected, (&retirement, moved.was_at_home()), &is_meant);
-            if let Some(notes) = self.notes(occasion) {
-                let own = notes.withdrawals.entry(switch.clone()).or_default();
-                own.push(Withdrawal { length, expected });
+            if let Some(dst) = matching.dst {
+                let (position, fields) = (occasion.moment.position, fields_of(&matching));
+                let length = dst.enclosing().length();
+                self.retired.push(Retired { position, fields, length, within: range.into() });
             }
         }
     }
@@ -585,9 +532,6 @@ impl Account {
 
     fn end_retirements(&mut self, occasion: &Occasion, moved: &RouteMove) {
         let switch = occasion.network.switch_name(moved.switch);
-        if let Some(notes) = &mut self.since_restore {
-            notes.put_back(switch, moved.range, |length| leads_on(moved.after, length));
-        }
         self.alter(moved.range, |_, debt| {
             let is_back =
                 |it: &Retirement| it.switch == *switch && leads_on(moved.after, it.length);
@@ -619,7 +563,6 @@ impl Account {
     pub fn handle_waiver(&mut self, &Expect { kind, matching, .. }: &Expect, network: &Network) {
         if kind == Kind::BlackHole {
             self.waive(&Headers::new(matching, destinations(&matching, network)), |_| true);
-            self.since_restore.iter_mut().for_each(|it| it.waived.push(matching));
         }
     }
 

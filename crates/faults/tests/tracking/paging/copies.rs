@@ -1,241 +1,404 @@
-//! A copy of the pages counts only for what its log did after it parted from this one, and never over
-//! what this log has learnt since.
+//! A restored log inherits reasons to page from the copies of its lost ones, and never reasons for silence.
 
-use hopcheck_cluster::message::{Ancestry, Restore};
-use hopcheck_faults::{Loss, Pages, stored};
-use hopcheck_model::{Change, Edit, VrfId};
-use serde_json::json;
+use std::collections::BTreeSet;
+
+use hopcheck_model::{Change, Edit, Expect, Kind, Match, VrfId};
+use rand::prelude::*;
+use serde_json::{Value, json};
 
 use super::cases::Scene;
 use super::restores::{NEW, deliver};
-use super::resyncs::{resync, tables_of};
+use super::resyncs::tables_of;
 use super::world::{change, route, unroute};
 
-#[derive(Clone, Copy)]
+const SWITCHES: [&str; 4] = ["tor1", "tor2", "spine1", "spine2"];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Event {
     /// spine1 gets a null route, with or without an `expect`.
     Drain,
     Break,
     Mend,
-    /// All switches withdraw the prefix.
+    Deliver,
+    /// All switches withdraw the prefix, tor2 first and with or without an `expect`.
+    Retire,
     Lose,
     Waive,
 }
 use Event::*;
 
-/// Returns how many alerts fire afterwards.
-fn play(scene: &mut Scene, events: &[Event]) -> usize {
-    for event in events {
-        let null = vec![route(NEW, "discard".into())];
-        match event {
-            Drain => _ = scene.world.submit_with_expect("spine1", null, json!({"dst": NEW})),
-            Break => _ = scene.world.submit("spine1", null),
-            Mend => scene.lead("spine1", NEW, &["t2"]),
-            Lose => {
-                _ = ["tor2", "spine1", "tor1"].map(|it| scene.world.submit(it, vec![unroute(NEW)]))
-            }
-            Waive => {
-                scene.waive(NEW);
-                scene.settle();
-                scene.world.waivers.clear();
+fn apply(scene: &mut Scene, event: Event, dst: &str) {
+    let null = vec![route(dst, "discard".into())];
+    match event {
+        Drain => _ = scene.world.submit_with_expect("spine1", null, json!({"dst": dst})),
+        Break => _ = scene.world.submit("spine1", null),
+        Mend => scene.lead("spine1", dst, &["t2"]),
+        Deliver => deliver(scene, dst),
+        Retire | Lose => {
+            for switch in ["tor2", "spine1", "tor1"] {
+                match event {
+                    Lose => scene.world.submit(switch, vec![unroute(dst)]),
+                    _ => scene.world.submit_with_expect(
+                        switch,
+                        vec![unroute(dst)],
+                        json!({"dst": dst}),
+                    ),
+                };
             }
         }
+        Waive => {
+            scene.waive(dst);
+            scene.settle();
+            scene.world.waivers.clear();
+        }
+    }
+}
+
+/// Returns how many alerts fire afterwards.
+fn play(scene: &mut Scene, events: &[Event]) -> usize {
+    for &event in events {
+        apply(scene, event, NEW);
         scene.settle();
     }
-    scene.settle()
+    scene.settle();
+    faults(scene).len()
 }
 
 fn after(events: &[Event]) -> Scene {
     let mut scene = Scene::new(Default::default());
-    scene.leader.pages.handle_log(Ancestry::default());
-    deliver(&mut scene, NEW);
-    scene.settle();
-    play(&mut scene, events);
+    play(&mut scene, &[&[Deliver], events].concat());
     scene
 }
 
-fn copy_of(scene: &Scene) -> Pages {
-    stored::decode(&scene.leader.pages.encode()).unwrap()
+fn faults(scene: &Scene) -> Vec<&Value> {
+    let all = scene.leader.paged.values();
+    all.filter(|it| it["labels"]["alertname"] == "HopcheckFault").collect()
 }
 
-/// A backup of the first log takes the place of `lost`, whose copy it is handed.
-fn restore(mut backup: Scene, lost: &Scene) -> Scene {
+fn named(scene: &Scene) -> BTreeSet<String> {
+    let all = faults(scene).into_iter().filter_map(|it| it["annotations"]["destinations"].as_str());
+    all.flat_map(|it| it.split(", ")).map(String::from).collect()
+}
+
+/// The backup takes the place of a log, of which it has no copy yet.
+fn begin(mut backup: Scene, lost: &Scene) -> Scene {
     backup.now_ms = backup.now_ms.max(lost.now_ms) + 1000;
-    let (unix_s, kept_through) = (backup.now_ms / 1000, backup.world.ledger().head().position);
-    let restore = Restore { unix_s, kept_through, lost_through: None };
-    (backup.leader.restore, backup.leader.awaits_a_resync) = (Some(restore), true);
-    backup.leader.pages.handle_log(Ancestry { founded_us: 0, restores: vec![restore] });
-    backup.leader.pages.handle_lost(copy_of(lost));
-    backup.settle();
-    resync(&mut backup, true);
-    backup.settle();
+    backup.leader.begin_generation(backup.world.ledger().head().position, &SWITCHES, backup.now_ms);
+    backup.leader.paged = lost.leader.paged.clone();
     backup
 }
 
-/// Returns how many alerts fire after the last resync.
-fn finish(scene: &mut Scene) -> usize {
-    scene.leader.fail_over();
-    scene.leader.awaits_a_resync = false;
+fn restore(backup: Scene, lost: &Scene) -> Scene {
+    let mut scene = begin(backup, lost);
+    scene.leader.take_copy(lost.leader.copy(), scene.now_ms);
     scene.settle();
-    scene.settle()
+    scene
+}
+
+/// The switch sends the tables that it has in the `real` network.
+fn resync(scene: &mut Scene, switch: &str, real: &Scene) {
+    let mut own = change(scene.world.oracle.network(), switch, Vec::new());
+    own.ops = tables_of(real, own.switch);
+    scene.world.record(Change { resync: true, ..own }.into());
+    scene.leader.blind.retain(|it| it.switch != switch);
+}
+
+/// Returns how many alerts fire once the other switches have resynced too.
+fn finish(scene: &mut Scene, real: &Scene) -> usize {
+    for spot in scene.leader.blind.clone() {
+        resync(scene, &spot.switch, real);
+    }
+    scene.leader.fail_over();
+    scene.settle();
+    play(scene, &[])
+}
+
+/// The network is as the backup has it.
+fn firing_after(backup: &[Event], copy: &Scene) -> usize {
+    let real = after(backup);
+    let mut scene = begin(after(backup), &real);
+    scene.now_ms = scene.now_ms.max(copy.now_ms);
+    scene.leader.take_copy(copy.leader.copy(), scene.now_ms);
+    finish(&mut scene, &real)
 }
 
 #[test]
 fn a_copy_from_before_the_backup_silences_nothing() {
-    assert_eq!(finish(&mut restore(after(&[Drain, Mend, Break]), &after(&[Drain]))), 1);
+    assert_eq!(firing_after(&[Drain, Mend, Break], &after(&[Drain])), 1);
 }
 
 #[test]
 fn a_copy_from_before_the_backup_brings_back_no_retired_prefix() {
-    assert_eq!(finish(&mut restore(after(&[Lose, Waive]), &after(&[Lose]))), 0);
+    assert_eq!(firing_after(&[Lose, Waive], &after(&[Lose])), 0);
 }
 
 #[test]
-fn the_last_resync_revives_no_expect_that_has_ended() {
-    for backup in [&[][..], &[Drain]] {
-        let scene = &mut restore(after(backup), &after(&[Drain, Mend, Drain]));
-        assert_eq!(play(scene, &[Mend, Break]), 1);
-        assert_eq!(finish(scene), 1);
+fn a_copy_from_before_the_backup_ends_no_later_expect() {
+    assert_eq!(firing_after(&[Break, Mend, Drain], &after(&[Break])), 0);
+}
+
+#[test]
+fn an_expect_of_the_backup_holds_only_if_the_lost_log_had_kept_it() {
+    for (later, firing) in [(&[][..], 0), (&[Mend, Break], 1)] {
+        let lost = after(&[&[Drain], later].concat());
+        assert_eq!(finish(&mut restore(after(&[Drain]), &lost), &lost), firing);
+        let mut scene = begin(after(&[Drain]), &lost);
+        scene.leader.take_listing(lost.leader.listing(0), scene.now_ms);
+        assert_eq!(finish(&mut scene, &lost), firing, "by an Alertmanager");
     }
+    let lost = after(&[Drain, Mend]);
+    let real = after(&[Drain, Mend, Break]);
+    assert_eq!(finish(&mut restore(after(&[Drain]), &lost), &real), 1, "it broke unseen");
 }
 
 #[test]
-fn the_last_resync_ends_no_expect_that_is_newer_than_the_restore() {
-    let scene = &mut restore(after(&[Drain]), &after(&[Drain, Mend]));
-    assert_eq!(play(scene, &[Mend, Drain]), 0);
-    assert_eq!(finish(scene), 0);
+fn an_expect_that_was_lost_pages_until_it_is_waived() {
+    let lost = after(&[Drain]);
+    let scene = &mut restore(after(&[]), &lost);
+    assert_eq!(finish(scene, &lost), 1);
+    scene.waive(NEW);
+    assert_eq!(scene.settle(), 0);
+}
+
+#[test]
+fn no_copy_ends_an_expect_that_is_newer_than_the_restore() {
+    let lost = after(&[Drain, Mend, Break]);
+    let scene = &mut begin(after(&[Drain]), &lost);
+    finish(scene, &lost);
+    play(scene, &[Mend, Drain]);
+    scene.leader.take_copy(lost.leader.copy(), scene.now_ms);
+    assert_eq!(finish(scene, &lost), 0);
 }
 
 #[test]
 fn an_older_backup_that_was_restored_first_silences_nothing() {
     for (monday, tuesday) in [(&[][..], &[Lose][..]), (&[Drain], &[Drain, Mend, Break])] {
         let mut mistaken = restore(Scene { now_ms: 9_000_000, ..after(monday) }, &after(monday));
-        finish(&mut mistaken);
-        assert_eq!(finish(&mut restore(after(tuesday), &mistaken)), 1);
+        finish(&mut mistaken, &after(monday));
+        assert_eq!(firing_after(tuesday, &mistaken), 1);
     }
 }
 
 #[test]
 fn what_a_log_from_an_older_backup_saw_lost_is_still_owed() {
     let mut mistaken = restore(after(&[Lose, Waive]), &after(&[]));
-    deliver(&mut mistaken, NEW);
-    finish(&mut mistaken);
+    finish(&mut mistaken, &after(&[]));
     assert_eq!(play(&mut mistaken, &[Lose]), 1);
-    assert_eq!(finish(&mut restore(after(&[Lose, Waive, Lose]), &mistaken)), 1);
+    let scene = &mut restore(after(&[Lose, Waive, Lose]), &mistaken);
+    assert_eq!(finish(scene, &mistaken), 1);
 }
 
 #[test]
 fn a_second_restore_before_the_resyncs_keeps_what_the_first_had_learnt() {
-    for (last, firing) in [(Break, 1), (Drain, 0)] {
-        let first = restore(after(&[Drain]), &after(&[Drain, Mend, last]));
-        assert_eq!(finish(&mut restore(after(&[Drain]), &first)), firing);
-    }
+    let lost = after(&[Drain, Mend, Break]);
+    let first = restore(after(&[Drain]), &lost);
+    assert_eq!(finish(&mut restore(after(&[Drain]), &first), &lost), 1);
 }
 
 #[test]
-fn a_loss_in_a_vrf_that_the_backup_lacks_pages_once_that_is_added_again() {
-    let scene = &mut restore(after(&[]), &after(&[]));
-    let prefixes = [("newer".into(), vec![NEW.parse().unwrap()])].into();
-    let loss = Loss { switch: Some("tor2".into()), prefixes, is_cut_short: false };
-    scene.leader.pages.handle_lost_alert(loss, scene.now_ms);
-    scene.settle();
-    assert_eq!(finish(scene), 0);
-    scene.world.edit(vec![Edit::AddVrf { id: VrfId(1), name: "newer".into() }], Vec::new());
-    assert_eq!(finish(scene), 1);
-}
-
-#[test]
-fn what_was_expected_since_the_backup_does_not_page_when_a_resync_shows_it() {
-    for is_last in [false, true] {
-        let scene = &mut restore(after(&[]), &after(&[Drain]));
-        let mut shown =
-            change(scene.world.oracle.network(), "spine1", vec![route(NEW, "discard".into())]);
-        shown.ops = [tables_of(scene, shown.switch), shown.ops].concat();
-        scene.world.record(Change { resync: true, ..shown }.into());
-        scene.leader.awaits_a_resync = !is_last;
-        for _ in 0..6 {
-            scene.round();
-            assert!(scene.leader.paged.is_empty(), "it was expected");
+fn a_route_of_the_backup_into_a_dead_end_pages_only_once_it_is_confirmed() {
+    for is_real in [false, true] {
+        let mut real = after(&[]);
+        real.lead("spine2", NEW, &["t2"]);
+        real.world.submit("spine1", vec![unroute(NEW)]);
+        real.lead("tor1", NEW, &[if is_real { "up1" } else { "up2" }]);
+        let scene = &mut restore(after(&[]), &after(&[]));
+        for switch in ["tor2", "spine1", "spine2"] {
+            resync(scene, switch, &real);
+            assert_eq!(play(scene, &[]), 0, "after {switch}");
         }
-        assert!(
+        assert_eq!(scene.leader.paged("suspected").len(), 1);
+        assert_eq!(finish(scene, &real), usize::from(is_real));
+    }
+}
+
+#[test]
+fn one_known_way_into_a_fault_is_enough_for_its_page() {
+    let dst = "10.9.9.0/24";
+    let history = || {
+        let mut scene = after(&[]);
+        scene.lead("spine2", dst, &["t2"]);
+        scene.world.submit("spine2", vec![route(dst, "deliver".into())]);
+        scene.world.submit("spine1", vec![route(dst, "deliver".into())]);
+        ["tor1", "tor2"].into_iter().for_each(|it| scene.lead(it, dst, &["up1"]));
+        scene.settle();
+        scene
+    };
+    let mut real = history();
+    real.world.submit("spine1", vec![route(dst, "discard".into())]);
+    for entry in ["tor1", "tor2"] {
+        let scene = &mut restore(history(), &history());
+        resync(scene, "spine1", &real);
+        assert_eq!(play(scene, &[]), 0);
+        resync(scene, entry, &real);
+        assert_eq!(play(scene, &[]), 1, "from {entry}");
+    }
+}
+
+#[test]
+fn a_port_whose_link_a_restore_may_have_lost_warns_for_an_hour_and_then_pages() {
+    let mut real = after(&[]);
+    real.lead("tor1", NEW, &["up1", "newer"]);
+    for has_paged in [false, true] {
+        real.leader.is_off = !has_paged;
+        real.settle();
+        let scene = &mut restore(after(&[]), &real);
+        for _ in 0..2 {
+            assert_eq!(finish(scene, &real), usize::from(has_paged));
+            assert!(scene.leader.is_unchecked);
+        }
+        let labels = Vec::from_iter(scene.leader.paged.keys().cloned());
+        scene.now_ms += 3_600_000;
+        assert_eq!((play(scene, &[]), scene.leader.is_unchecked), (1, false));
+        assert!(!has_paged || scene.leader.paged.keys().eq(&labels));
+    }
+    let scene = &mut restore(after(&[]), &after(&[]));
+    finish(scene, &after(&[]));
+    scene.lead("tor1", NEW, &["up1", "typo"]);
+    assert_eq!(play(scene, &[]), 1, "a change since the restore pages as ever");
+}
+
+#[test]
+fn a_loss_in_a_vrf_that_the_backup_lacks_pages_throughout() {
+    let add_vrf = |it: &mut Scene| {
+        it.world.edit(vec![Edit::AddVrf { id: VrfId(1), name: "newer".into() }], Vec::new());
+    };
+    let in_vrf = |mut op: Value| {
+        op["vrf"] = "newer".into();
+        vec![op]
+    };
+    let mut lost = after(&[]);
+    add_vrf(&mut lost);
+    lost.world.submit("tor2", in_vrf(route(NEW, json!({"ports": ["h"]}))));
+    lost.settle();
+    lost.world.submit("tor2", in_vrf(unroute(NEW)));
+    assert_eq!(lost.settle(), 1);
+    for is_waived in [false, true] {
+        let scene = &mut restore(after(&[]), &lost);
+        assert_eq!(finish(scene, &lost), 1);
+        if is_waived {
+            let matching = Match { dst: Some(NEW.parse().unwrap()), ..Match::ANY };
             scene
-                .leader
-                .pages
-                .paging(&scene.world.ledger().head())
-                .ids(&Default::default())
-                .next()
-                .is_none()
-        );
-        assert_eq!(finish(scene), 0);
-        assert_eq!(play(scene, &[Mend, Break]), 1);
-    }
-}
-
-/// The switch sends its tables, with this action for the prefix.
-fn resync_to(scene: &mut Scene, switch: &str, action: serde_json::Value) {
-    let mut shown = change(scene.world.oracle.network(), switch, vec![route(NEW, action)]);
-    shown.ops = [tables_of(scene, shown.switch), shown.ops].concat();
-    scene.world.record(Change { resync: true, ..shown }.into());
-}
-
-#[test]
-fn a_mistaken_restore_hands_on_what_was_expected_since_the_right_backup() {
-    for (tuesday, wednesday, firing) in [
-        (&[Break, Mend][..], &[Drain][..], 0),
-        (&[Break], &[Mend, Drain], 0),
-        (&[Drain], &[], 0),
-        (&[Drain], &[Mend, Break], 1),
-    ] {
-        let mut mistaken = restore(after(&[]), &after(&[tuesday, wednesday].concat()));
-        resync_to(&mut mistaken, "spine1", "discard".into());
-        assert_eq!(finish(&mut mistaken), firing);
-        let scene = &mut restore(after(tuesday), &mistaken);
-        resync_to(scene, "spine1", "discard".into());
-        assert_eq!(finish(scene), firing, "after {} and {} events", tuesday.len(), wednesday.len());
+                .world
+                .waive(Expect { kind: Kind::BlackHole, matching, intent: None }, scene.now_ms);
+            assert_eq!(scene.settle(), 0);
+            scene.world.waivers.clear();
+        }
+        add_vrf(scene);
+        for _ in 0..8 {
+            scene.round();
+            assert!(scene.leader.paged.keys().eq(lost.leader.paged.keys().filter(|_| !is_waived)));
+        }
     }
 }
 
 #[test]
-fn so_does_a_restore_whose_tables_have_yet_to_show_it() {
-    for backup in [&[][..], &[Break, Mend]] {
-        let first = restore(after(&[]), &after(&[Break, Mend, Drain]));
-        let scene = &mut restore(after(backup), &first);
-        resync_to(scene, "spine1", "discard".into());
-        assert_eq!(finish(scene), 0);
+fn a_prefix_that_is_retired_stays_so_however_late_a_copy_turns_up() {
+    let others =
+        Vec::from_iter((0..1100).map(|it| format!("10.{}.{}.0/24", 20 + it / 128, it % 128 * 2)));
+    for by_a_copy in [true, false] {
+        let lost = after(&[Lose]);
+        let scene = &mut begin(after(&[]), &after(&[]));
+        finish(scene, &after(&[]));
+        scene.world.submit("tor2", others.iter().map(|it| route(it, "deliver".into())).collect());
+        for dst in &others {
+            scene.world.submit_with_expect("tor2", vec![unroute(dst)], json!({"dst": dst}));
+        }
+        assert_eq!(play(scene, &[Retire]), 0);
+        scene.now_ms += 30 * 86_400_000;
+        scene.world.submit("tor2", Vec::new());
+        finish(scene, &lost);
+        match by_a_copy {
+            true => scene.leader.take_copy(lost.leader.copy(), scene.now_ms),
+            false => scene.leader.take_listing(lost.leader.listing(0), scene.now_ms),
+        }
+        for _ in 0..8 {
+            scene.round();
+            assert_eq!(named(scene), BTreeSet::new());
+        }
     }
 }
 
-#[test]
-fn an_outage_from_before_a_resync_does_not_go_on_as_the_expected_fault_that_it_shows() {
-    for (is_of_the_backup, is_last) in [(false, true), (false, false), (true, true), (true, false)]
-    {
-        let (mut backup, mut lost) = (after(&[]), after(&[]));
-        if is_of_the_backup {
-            for each in [&mut backup, &mut lost] {
-                each.lead("spine1", NEW, &[]);
-                each.settle();
+/// Each prefix has a history of its own. The judge knows only those histories.
+fn restore_at_random(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let prefixes = ["10.9.0.0/24", "10.9.2.0/24", "10.9.4.0/24", "10.9.6.0/24"];
+    let mut states = [Retire; 4];
+    let mut next = |rng: &mut StdRng| {
+        let index = rng.random_range(0..prefixes.len());
+        let choices = match states[index] {
+            Deliver => &[Break, Drain, Lose, Lose, Retire][..],
+            _ => &[Deliver],
+        };
+        states[index] = choices[rng.random_range(0..choices.len())];
+        (index, states[index])
+    };
+    let events = Vec::from_iter((0..14).map(|_| next(rng)));
+    let replay = |count: usize| {
+        let mut scene = Scene::new(Default::default());
+        for &(index, event) in &events[..count] {
+            apply(&mut scene, event, prefixes[index]);
+            scene.settle();
+        }
+        scene.settle();
+        scene
+    };
+    let (kept, lost) = (rng.random_range(0..events.len()), replay(events.len()));
+    let older = replay(rng.random_range(0..events.len()));
+    let last = |index: usize| events.iter().rposition(|it| it.0 == index);
+    // What only the lost log retired may page, if anything that survives shows it as delivered or lost.
+    let judge = |index: usize| match last(index).map(|at| (events[at].1, at < kept)) {
+        None | Some((Deliver, _) | (Drain | Retire, true)) => Some(false),
+        Some((Retire, false)) => None,
+        Some(_) => Some(true),
+    };
+
+    let mut outcomes = BTreeSet::new();
+    for _ in 0..3 {
+        let scene = &mut begin(replay(kept), &lost);
+        let mut turns = [&SWITCHES[..], &["copy", "copy", "older", "listing", "failover"]].concat();
+        turns.shuffle(rng);
+        println!("seed {seed}: {:?}, then {:?}, then {turns:?}", &events[..kept], &events[kept..]);
+        let mut is_heard = false;
+        for turn in turns {
+            match turn {
+                "copy" => scene.leader.take_copy(lost.leader.copy(), scene.now_ms),
+                "older" => scene.leader.take_copy(older.leader.copy(), scene.now_ms),
+                "listing" => scene.leader.take_listing(lost.leader.listing(0), scene.now_ms),
+                "failover" => scene.leader.fail_over(),
+                switch => resync(scene, switch, &lost),
+            }
+            is_heard |= turn == "copy" || turn == "listing";
+            for _ in 0..rng.random_range(1..5) {
+                scene.round();
+                let named = named(scene);
+                for (index, dst) in prefixes.into_iter().enumerate() {
+                    let is_real = judge(index) == Some(true) && self::named(&lost).contains(dst);
+                    assert!(
+                        !(is_real && is_heard) || named.contains(dst),
+                        "seed {seed}: {dst} is silent"
+                    );
+                }
             }
         }
-        assert_eq!(play(&mut lost, &[Mend, Drain]), 0);
-        if !is_of_the_backup {
-            backup = Scene::new(Default::default());
-            backup.leader.pages.handle_log(Ancestry::default());
-            backup.settle();
+        finish(scene, &lost);
+        let named = named(scene);
+        for (index, dst) in prefixes.into_iter().enumerate() {
+            assert!(
+                judge(index).is_none_or(|it| it == named.contains(dst)),
+                "seed {seed}: {dst} in {named:?}"
+            );
         }
-        let scene = &mut restore(backup, &lost);
-        if !is_of_the_backup {
-            scene.lead("tor2", NEW, &["h"]);
-            resync_to(scene, "tor1", json!({"ports": ["up1"]}));
-        }
-        assert_ne!(scene.settle(), 0);
-        resync_to(scene, "spine1", "discard".into());
-        scene.leader.awaits_a_resync = !is_last;
-        for _ in 0..6 {
-            scene.round();
-            let told = scene.leader.paged("summary");
-            assert!(!told.iter().any(|it| it.contains("discards")), "{is_of_the_backup}: {told:?}");
-        }
-        assert_eq!(finish(scene), 0);
-        assert_eq!(play(scene, &[Mend, Break]), 1);
+        outcomes.insert(named);
+        prefixes.into_iter().for_each(|it| deliver(scene, it));
+        scene.settle();
+        assert_eq!(scene.settle(), 0, "seed {seed}: an alert is stranded");
     }
+    assert_eq!(outcomes.len(), 1, "seed {seed}: {outcomes:?}");
+}
+
+#[test]
+fn copies_and_resyncs_in_any_order_give_the_same_alerts() {
+    let seeds = std::env::var("SEEDS").ok().and_then(|it| it.parse().ok());
+    (0..seeds.unwrap_or(25)).for_each(restore_at_random);
 }

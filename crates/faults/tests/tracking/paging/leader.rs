@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_cluster::message::{BlindSpot, Restore};
+use hopcheck_cluster::message::{Ancestry, BlindCause, BlindSpot, Restore};
 use hopcheck_cluster::{Uninstalled, reads};
 use hopcheck_faults::sweep::{Found, Origin, Swept};
 use hopcheck_faults::{Conditions, Limits, Outbox, Pages, Register, Situation, Tracker, stored};
@@ -33,11 +33,11 @@ pub struct Leader {
     /// Whether alerts are off.
     pub is_off: bool,
     pub after_ms: u64,
-    /// The last restore, and whether some switch has yet to resync after it.
-    pub restore: Option<Restore>,
-    pub awaits_a_resync: bool,
+    pub log: Ancestry,
     pub uninstalled: Uninstalled,
+    /// As they were when that position had been given out.
     pub blind: Vec<BlindSpot>,
+    pub blind_at: Position,
 }
 
 impl Leader {
@@ -56,17 +56,20 @@ impl Leader {
             is_overtaxed: false,
             is_off: false,
             after_ms: AFTER_MS,
-            restore: None,
-            awaits_a_resync: false,
+            log: Ancestry::default(),
             uninstalled: Uninstalled::default(),
             blind: Vec::new(),
+            blind_at: Position(0),
         }
     }
 
     pub fn fail_over(&mut self) {
         let register = stored::decode(&self.tracker.register.encode()).unwrap();
         self.tracker = Tracker::new(register, self.tracker.limits);
-        (self.pages, self.swept) = (stored::decode(&self.stored_pages.encode()).unwrap(), None);
+        let pages: Pages = stored::decode(&self.stored_pages.encode()).unwrap();
+        let retirements = stored::decode(&stored::encode(&**self.stored_pages.retirements()));
+        (self.pages, self.swept) = (pages.with_retirements(retirements.unwrap()), None);
+        self.pages.handle_log(self.log.clone());
         self.outbox = stored::decode(&stored::encode(&self.outbox)).unwrap();
     }
 
@@ -76,33 +79,73 @@ impl Leader {
         self.fail_over();
     }
 
-    /// It leads a restored log, and is handed the log nodes' copies of the part that is lost.
-    pub fn restore_after(&mut self, mut lost: Self, now_ms: u64) {
-        lost.fail_over();
-        self.pages.handle_lost(std::mem::take(&mut lost.pages));
+    /// Its log is a backup that has just been restored, and these switches have yet to resync.
+    pub fn begin_generation(&mut self, kept_through: Position, unsynced: &[&str], now_ms: u64) {
+        self.pages.handle_log(self.log.clone());
         self.stored_pages = self.pages.clone();
-        self.take_over_alerts(lost, now_ms);
+        let unix_s = now_ms / 1000;
+        self.log.restores.push(Restore { unix_s, kept_through, lost_through: None });
+        self.fail_over();
+        let urls = Vec::from_iter((!self.is_off).then(|| URL.into()));
+        self.outbox.handle_settings(&urls, now_ms);
+        self.outbox.handle_generation(unix_s);
+        let spot = |&it: &&str| BlindSpot {
+            switch: it.into(),
+            cause: BlindCause::Restored,
+            ..<_>::default()
+        };
+        self.blind = unsynced.iter().map(spot).collect();
+    }
+
+    /// What a log node keeps of it beside the log.
+    pub fn copy(&self) -> (Pages, Outbox) {
+        let mut pages: Pages = stored::decode(&self.stored_pages.encode()).unwrap();
+        pages.handle_log(self.log.clone());
+        (pages, stored::decode(&stored::encode(&self.outbox)).unwrap())
+    }
+
+    /// What an Alertmanager would list of it.
+    pub fn listing(&self, now_ms: u64) -> Value {
+        let (url, mut outbox, mut listed) = ("a/api/v2/alerts", self.outbox.clone(), Vec::new());
+        outbox.handle_settings(&[url.into()], now_ms);
+        while let Some(due) = outbox.poll_notification(url, now_ms) {
+            listed.extend(serde_json::from_value::<Vec<_>>(due.for_alertmanager("c")).unwrap());
+            outbox.handle_sent(url);
+        }
+        Value::Array(listed)
+    }
+
+    pub fn take_copy(&mut self, (pages, outbox): (Pages, Outbox), now_ms: u64) {
+        self.pages.handle_lost(pages);
+        self.stored_pages = self.pages.clone();
+        self.outbox.handle_lost(outbox, now_ms);
+    }
+
+    pub fn take_listing(&mut self, listing: Value, now_ms: u64) {
+        self.outbox.handle_listed(URL, serde_json::from_value(listing).unwrap(), "c", now_ms);
+    }
+
+    /// It leads a restored log, and is handed the log nodes' copies of the part that is lost.
+    pub fn restore_after(&mut self, lost: Self, now_ms: u64) {
+        self.take_the_place_of(&lost, now_ms);
+        self.take_copy(lost.copy(), now_ms);
     }
 
     /// The same, if no log node has a copy, and an Alertmanager lists what fired.
-    pub fn restore_by_an_alertmanager(&mut self, mut lost: Self, now_ms: u64) {
-        let (url, mut listed) = ("a/api/v2/alerts", Vec::new());
-        lost.outbox.handle_settings(&[url.into()], now_ms);
-        while let Some(due) = lost.outbox.poll_notification(url, now_ms) {
-            listed.extend(serde_json::from_value::<Vec<_>>(due.for_alertmanager("c")).unwrap());
-            lost.outbox.handle_sent(url);
-        }
-        self.take_over_alerts(Self { outbox: Outbox::default(), ..lost }, now_ms);
-        self.outbox.handle_listed(URL, listed, "c", now_ms);
+    pub fn restore_by_an_alertmanager(&mut self, lost: Self, now_ms: u64) {
+        self.take_the_place_of(&lost, now_ms);
+        self.take_listing(lost.listing(now_ms), now_ms);
     }
 
-    fn take_over_alerts(&mut self, lost: Self, now_ms: u64) {
-        let urls = Vec::from_iter((!self.is_off).then(|| URL.into()));
-        self.outbox.handle_settings(&urls, now_ms);
-        self.outbox.handle_generation(1, Position(0));
-        self.outbox.handle_settings(&urls, now_ms);
-        self.outbox.handle_lost(lost.outbox, now_ms);
-        self.paged = lost.paged;
+    /// Unless it has begun a generation, all its steps count as resyncs, so its alerts have no serial in common
+    /// with the lost ones.
+    fn take_the_place_of(&mut self, lost: &Self, now_ms: u64) {
+        if self.log.restores.is_empty() {
+            self.outbox = Outbox::default();
+            self.begin_generation(Position(0), &[], now_ms);
+            self.paged.clear();
+        }
+        self.paged.extend(lost.paged.clone());
     }
 
     /// The first leader of this release finds these blobs of an earlier one.
@@ -221,8 +264,8 @@ impl Leader {
             return;
         }
         let head = ledger.head();
-        for (loss, starts_ms) in self.outbox.take_losses(ledger).unwrap() {
-            self.pages.handle_lost_alert(loss, starts_ms);
+        if self.outbox.has_losses() {
+            self.pages.handle_lost_alerts(&self.outbox.take_losses(ledger).unwrap());
             self.stored_pages = self.pages.clone();
         }
         self.outbox.handle_settings(&[URL.into()], now_ms);
@@ -266,9 +309,7 @@ impl Leader {
         Conditions {
             waivers: waivers.to_vec(),
             after_ms,
-            restore: self.restore,
-            awaits_a_resync: self.awaits_a_resync,
-            blind: Some(self.blind.clone()),
+            blind: Some((self.blind.clone(), self.blind_at)),
             retractions: self.uninstalled.retractions.clone(),
             now_ms,
         }

@@ -1,6 +1,5 @@
 //! What is retired after a restore stays so, whenever the switches resync and the lost log's debts come.
 
-use hopcheck_cluster::message::Restore;
 use hopcheck_model::{Change, Op, Scope, Seq, SwitchId};
 use serde_json::json;
 
@@ -63,9 +62,8 @@ fn pages_after(events: &[Event], restore: Restoring, sweeps_between: bool) -> bo
     }
     lost.world.submit("tor2", vec![unroute(NEW)]);
     assert_eq!(lost.settle(), 1);
-    let (unix_s, kept_through) = (lost.now_ms / 1000, scene.world.ledger().head().position);
-    scene.leader.restore = Some(Restore { unix_s, kept_through, lost_through: None });
-    (scene.now_ms, scene.leader.awaits_a_resync) = (lost.now_ms, true);
+    scene.now_ms = lost.now_ms;
+    scene.leader.begin_generation(scene.world.ledger().head().position, &["spine2"], scene.now_ms);
     let mut lost = Some(lost.leader);
     for event in events {
         let mut withdraw =
@@ -97,7 +95,7 @@ fn pages_after(events: &[Event], restore: Restoring, sweeps_between: bool) -> bo
         }
     }
     scene.leader.fail_over();
-    scene.leader.awaits_a_resync = false;
+    scene.leader.blind.clear();
     scene.settle();
     scene.settle() > 0
 }

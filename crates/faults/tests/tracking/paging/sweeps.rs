@@ -72,12 +72,6 @@ fn check(seed: u64, counts: &mut Counts) {
         compare(&swept, &model, &sweep.waivers, &format!("seed {seed}, turn {turn}"), counts);
         world.log(swept.debts.hold());
         debts = stored::decode(&stored::encode(&swept.debts)).unwrap();
-        if world.rng.random_ratio(1, 8) {
-            let lost = std::mem::replace(&mut debts, Debts::starting_at(sweep.at));
-            for is_resynced in [false, true] {
-                debts.adopt(lost.clone(), world.oracle.network(), is_resynced);
-            }
-        }
     }
 }
 

@@ -11,7 +11,6 @@ use futures::{FutureExt, StreamExt};
 use hopcheck_cluster::message::{BlindSpot, WebhookStatus};
 use hopcheck_faults::{Listed, Outbox, Situation, is_alertmanager};
 use hopcheck_model::Position;
-use hopcheck_net::Format;
 use tokio::time::{Instant, sleep};
 
 use super::{ByUrl, DRILL, OUTBOX_BLOB, settings, stored_outbox, web};
@@ -28,9 +27,8 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_secs(2);
 /// A former webhook, or a listing, is tried ever more seldom, down to this.
 const LONGEST_RETRY: Duration = Duration::from_secs(60);
-/// An end may have the labels of a lost alert, so ends wait for a listing, unless that has failed for
-/// this long while posts are taken. A proxy may never let one through.
-const LISTING_PATIENCE: Duration = Duration::from_secs(30);
+/// A listing is followed by a pause of this, and of four times what it took.
+const LISTING_PAUSE: Duration = Duration::from_secs(1);
 /// A webhook with nothing to take is probed, so that it isn't first found dead in an outage.
 const PROBE_EVERY: Duration = Duration::from_secs(15);
 const REPEAT: Duration = Duration::from_secs(60);
@@ -87,19 +85,32 @@ struct Contact {
     called: Option<Instant>,
     /// Why that failed, and since when they have.
     failure: Option<(String, Instant)>,
-    /// When it first and last took a post, but didn't list its alerts.
-    unlisted: Option<(Instant, Instant)>,
+    /// Since when it has dropped alerts whose posts it took.
+    dropping: Option<Instant>,
+    listing: Listing,
+}
+
+/// An Alertmanager is listed beside the posts, so that a slow listing holds up no page.
+#[derive(Default)]
+struct Listing {
+    /// When the one under way began.
+    began: Option<Instant>,
+    next: Option<Instant>,
+    /// It has said what it has, or that it won't.
+    has_answered: bool,
+    refused_since: Option<Instant>,
 }
 
 enum Answer {
     Taken,
-    Listed(Option<Vec<Listed>>),
     Alive,
+    Failed(String),
+    Listed(Result<Option<Vec<Listed>>, String>),
 }
 
 /// A webhook's URL, and how its call ended.
-type Ended = (String, Result<Answer, String>);
-type Call = Box<dyn FnOnce(&str) -> Result<Answer, String> + Send>;
+type Ended = (String, Answer);
+type Call = Box<dyn FnOnce(&str) -> Answer + Send>;
 
 impl Sender {
     async fn round(&mut self, serving: &Background<'_>, ended: Option<Ended>) -> Result<(), Stop> {
@@ -118,16 +129,9 @@ impl Sender {
             (self.blind_spots, self.placed) = listed.await?;
             self.ask_at = Instant::now() + ASK_EVERY;
         }
-        if is_restored {
-            let last = restores::ancestry(serving.node).restores.pop();
-            let kept_through = last.map(|it| it.kept_through).unwrap_or_default();
-            self.outbox.handle_generation(lineage.generation, kept_through);
-        }
+        self.outbox.handle_generation(lineage.generation);
         self.outbox.handle_settings(&urls, now_ms);
-        // A leader of 0.7.0 would leave that label out of the alerts' ends.
-        if serving.node.ledger.head().format() >= Format::SECOND {
-            self.outbox.name_cluster(&serving.node.config.cluster);
-        }
+        self.outbox.name_cluster(&serving.node.config.cluster);
 
         let Desk { tracking, pager, delivery, .. } = &*serving.leadership.desk;
         if let Some(paging) = pager.latest().filter(|_| !urls.is_empty()) {
@@ -158,11 +162,7 @@ impl Sender {
         }
         delivery.proved.lock().drain(..).for_each(|url| self.outbox.handle_proved(&url));
         let (lost, givers): (Vec<_>, Vec<_>) = delivery.lost.lock().drain(..).unzip();
-        for copy in lost {
-            if !self.outbox.descends_from(&copy) {
-                self.outbox.handle_lost(copy, now_ms);
-            }
-        }
+        lost.into_iter().for_each(|copy| self.outbox.handle_lost(copy, now_ms));
         if self.outbox.has_losses() {
             let mut outbox = self.outbox.clone();
             let taken = serving.read(move |it| Ok((outbox.take_losses(it)?, outbox)));
@@ -187,11 +187,21 @@ impl Sender {
             // A leader that has been cut off must not go on speaking for the cluster.
             serving.node.log.read_index(serving.leadership.term).await?;
         }
-        for (url, call) in calls {
-            self.contacts.entry(url.clone()).or_default().is_busy = true;
+        for (url, is_listing, call) in calls {
+            let contact = self.contacts.entry(url.clone()).or_default();
+            if is_listing {
+                contact.listing.began = Some(Instant::now());
+                self.outbox.begin_listing(&url);
+            } else {
+                contact.is_busy = true;
+            }
+            let broken = move |_| match (is_listing, "the call broke off".into()) {
+                (true, reason) => Answer::Listed(Err(reason)),
+                (false, reason) => Answer::Failed(reason),
+            };
             let own = url.clone();
-            let ended = |it: Result<_, _>| it.unwrap_or_else(|_| Err("the call broke off".into()));
-            self.calls.push(blocking(move || call(&own)).map(move |it| (url, ended(it))).boxed());
+            let answer = blocking(move || call(&own)).map(move |it| it.unwrap_or_else(broken));
+            self.calls.push(answer.map(move |it| (url, it)).boxed());
         }
         Ok(())
     }
@@ -205,26 +215,32 @@ impl Sender {
         serving.leadership.desk.delivery.webhooks.send_replace((urls, statuses));
     }
 
-    fn poll_calls(&mut self, node: &LogNode, source: &str, now_ms: u64) -> Vec<(String, Call)> {
+    /// Each comes with its URL, and whether it is a listing.
+    fn poll_calls(
+        &mut self,
+        node: &LogNode,
+        source: &str,
+        now_ms: u64,
+    ) -> Vec<(String, bool, Call)> {
         let all = self.outbox.addressees();
-        let all =
-            Vec::from_iter(all.map(|it| (it.url.to_owned(), it.is_former, it.must_be_listed)));
-        self.contacts.retain(|url, it| it.is_busy || all.iter().any(|own| own.0 == *url));
-        let mut calls = Vec::<(String, Call)>::new();
-        for (url, is_former, must_be_listed) in all {
+        let all = Vec::from_iter(
+            all.map(|it| (it.url.to_owned(), it.is_former, it.must_be_listed, it.wants_listing)),
+        );
+        self.contacts.retain(|url, it| {
+            it.is_busy || it.listing.began.is_some() || all.iter().any(|own| own.0 == *url)
+        });
+        let mut calls = Vec::<(String, bool, Call)>::new();
+        for (url, is_former, must_be_listed, wants_listing) in all {
             let contact = self.contacts.entry(url.clone()).or_default();
+            if wants_listing && contact.listing.is_ready() {
+                calls.push((url.clone(), true, Box::new(|url| Answer::Listed(web::list(url)))));
+            }
             if !contact.is_ready(is_former) {
                 continue;
             }
-            // A post would replace what it has under the same labels.
-            if must_be_listed && contact.is_ready_to_list() {
-                calls.push((url, Box::new(|url| web::list(url).map(Answer::Listed))));
-                continue;
-            }
-            let due = match must_be_listed && !is_former && contact.may_yet_list() {
-                true => self.outbox.poll_without_ends(&url, now_ms),
-                false => self.outbox.poll_notification(&url, now_ms),
-            };
+            // An alert with no serial would replace a later one that has its labels.
+            let may_post = is_former || !must_be_listed || contact.listing.has_answered;
+            let due = may_post.then(|| self.outbox.poll_notification(&url, now_ms)).flatten();
             if let Some(mut due) = due {
                 let (ledger, log) = (node.ledger.clone(), restores::ancestry(node));
                 let (console, source) = (node.config.console_url(), source.to_owned());
@@ -234,11 +250,13 @@ impl Sender {
                         true => due.for_alertmanager(&source),
                         false => due.for_receiver(),
                     };
-                    web::post(url, line(&body)).map(|()| Answer::Taken)
+                    web::post(url, line(&body)).map_or_else(Answer::Failed, |()| Answer::Taken)
                 };
-                calls.push((url, Box::new(post)));
+                calls.push((url, false, Box::new(post)));
             } else if !is_former && (contact.failure.is_some() || contact.has_rested(PROBE_EVERY)) {
-                calls.push((url, Box::new(|url| web::probe(url).map(|()| Answer::Alive))));
+                let probe =
+                    |url: &str| web::probe(url).map_or_else(Answer::Failed, |()| Answer::Alive);
+                calls.push((url, false, Box::new(probe)));
             }
         }
         calls
@@ -246,41 +264,38 @@ impl Sender {
 
     fn handle_ended(&mut self, (url, answer): Ended, source: &str, now_ms: u64) {
         let (contact, now) = (self.contacts.entry(url.clone()).or_default(), Instant::now());
+        if let Answer::Listed(listed) = answer {
+            contact.listing.handle_ended(listed.as_ref().map(Option::is_some).ok());
+            if let Ok(Some(listed)) = listed {
+                self.outbox.handle_listed(&url, listed, source, now_ms);
+            }
+            return;
+        }
         let before = contact.failure.take();
         (contact.is_busy, contact.called) = (false, Some(now));
         match answer {
-            Ok(Answer::Taken) => self.outbox.handle_sent(&url),
-            Ok(Answer::Listed(Some(listed))) => {
-                contact.unlisted = None;
-                self.outbox.handle_listed(&url, listed, source, now_ms);
-            }
-            Ok(Answer::Listed(None)) => {
-                if contact.unlisted.is_none() {
-                    tracing::warn!(
-                        "an Alertmanager won't list its alerts, and will be asked again"
-                    );
-                }
-                contact.unlisted = Some((contact.unlisted.map_or(now, |it| it.0), now));
-            }
-            // An Alertmanager's probe is a post.
-            Ok(Answer::Alive) if is_alertmanager(&url) => self.outbox.handle_proved(&url),
-            Ok(Answer::Alive) => {}
-            Err(reason) => {
+            Answer::Taken => self.outbox.handle_sent(&url),
+            Answer::Failed(reason) => {
                 if before.as_ref().is_none_or(|it| it.0 != reason) {
                     tracing::warn!(reason, "a webhook isn't taking alerts");
                 }
                 contact.failure = Some((reason, before.map_or(now, |it| it.1)));
             }
+            // An Alertmanager's probe is a post.
+            _ if is_alertmanager(&url) => self.outbox.handle_proved(&url),
+            _ => {}
         }
     }
 
-    fn statuses(&self) -> ByUrl {
+    fn statuses(&mut self) -> ByUrl {
         let owed = self.outbox.addressees().filter(|it| !it.is_former || it.owed > 0);
         let statuses = owed.map(|it| {
-            let failure = self.contacts.get(it.url).and_then(|it| it.failure.as_ref());
+            let contact = self.contacts.entry(it.url.into()).or_default();
+            let failure = contact.dropping(it.dropped);
+            let failure = contact.failure.clone().or(failure);
             let status = WebhookStatus {
-                failure: failure.map(|it| it.0.clone()),
-                failing_s: failure.map_or(0, |it| it.1.elapsed().as_secs()),
+                failing_s: failure.as_ref().map_or(0, |it| it.1.elapsed().as_secs()),
+                failure: failure.map(|it| it.0),
                 unsent: it.owed as u64,
                 former: it.is_former,
                 unproved: !it.is_proved,
@@ -288,6 +303,34 @@ impl Sender {
             (it.url.to_owned(), status)
         });
         statuses.collect()
+    }
+}
+
+impl Listing {
+    fn is_ready(&self) -> bool {
+        self.began.is_none() && self.next.is_none_or(|it| it <= Instant::now())
+    }
+
+    /// With `None`, the Alertmanager wasn't reached.
+    fn handle_ended(&mut self, has_listed: Option<bool>) {
+        let (took, now) = (self.began.take().map(|it| it.elapsed()), Instant::now());
+        self.has_answered |= has_listed.is_some();
+        let pause = match has_listed {
+            Some(true) => {
+                self.refused_since = None;
+                LISTING_PAUSE + 4 * took.unwrap_or_default()
+            }
+            Some(false) => {
+                if self.refused_since.is_none() {
+                    tracing::warn!(
+                        "an Alertmanager won't list its alerts, and will be asked again"
+                    );
+                }
+                (now - *self.refused_since.get_or_insert(now)).clamp(RETRY, LONGEST_RETRY)
+            }
+            None => RETRY,
+        };
+        self.next = Some(now + pause);
     }
 }
 
@@ -301,14 +344,14 @@ impl Contact {
         !self.is_busy && self.has_rested(pause)
     }
 
-    fn is_ready_to_list(&self) -> bool {
-        self.unlisted.is_none_or(|(first, last)| {
-            last.elapsed() >= (last - first).clamp(RETRY, LONGEST_RETRY)
-        })
-    }
-
-    fn may_yet_list(&self) -> bool {
-        self.unlisted.is_none_or(|(first, last)| last - first < LISTING_PATIENCE)
+    /// The failure that it is to have dropped so many alerts, if any.
+    fn dropping(&mut self, count: usize) -> Option<(String, Instant)> {
+        if count > 0 && self.dropping.is_none() {
+            tracing::warn!(count, "an Alertmanager drops alerts");
+        }
+        self.dropping = (count > 0).then(|| self.dropping.unwrap_or_else(Instant::now));
+        let reason = "alerts whose posts it took; raise its --alerts.per-alertname-limit";
+        self.dropping.map(|since| (format!("it has dropped {count} {reason}"), since))
     }
 
     fn has_rested(&self, pause: Duration) -> bool {
