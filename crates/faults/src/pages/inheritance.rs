@@ -78,13 +78,6 @@ impl Inheritance {
         self.settled == self.received
     }
 
-    /// Adds it to the debts that a sweep begins with.
-    pub fn give(&self, debts: &mut Debts, retirements: &Retirements, network: &Network) -> Given {
-        debts.inherit(&self.debts, retirements, network);
-        let vrfs = self.debts_in(network).map(|it| it.vrf.clone()).collect();
-        Given { received: self.received, vrfs }
-    }
-
     pub fn brief(&self) -> impl PartialEq {
         (self.received, self.settled, &self.debts, &self.waived)
     }
@@ -96,11 +89,10 @@ impl Inheritance {
         self.received += 1;
     }
 
-    /// Ends the backup's excuses that a lost log had seen end. Says whether there were any.
-    fn end_excuses(&self, debts: &mut Debts, kept_through: Position, network: &Network) -> bool {
-        let mut has_ended = false;
+    /// Ends the backup's excuses that a lost log had seen end.
+    fn end_excuses(&self, debts: &mut Debts, kept_through: Position, network: &Network) {
         for (through, left) in &self.excused {
-            has_ended |= debts.end_excuses(*through, |cause, within| {
+            debts.end_excuses(*through, |cause, within| {
                 left.get(cause).map(|it| intersection(it, within)).unwrap_or_default()
             });
         }
@@ -111,11 +103,10 @@ impl Inheritance {
                 true => Scope::everything(),
                 false => network.vrfs().flat_map(in_vrf).collect(),
             };
-            has_ended |= debts.end_excuses(kept_through, |cause, within| {
+            debts.end_excuses(kept_through, |cause, within| {
                 if cause == unexpected { difference(within, &all) } else { within.clone() }
             });
         }
-        has_ended
     }
 
     fn debts_in<'a>(&'a self, network: &'a Network) -> impl Iterator<Item = &'a Inherited> {
@@ -223,6 +214,15 @@ impl Pages {
         }
     }
 
+    /// Alters the debts that a sweep begins with.
+    pub(super) fn give_inheritance(&self, debts: &mut Debts, network: &Network) -> Given {
+        let (own, kept_through) = (&self.inheritance, self.restore().map(|it| it.kept_through));
+        debts.inherit(&own.debts, &self.retirements, network);
+        own.end_excuses(debts, kept_through.unwrap_or_default(), network);
+        let vrfs = own.debts_in(network).map(|it| it.vrf.clone()).collect();
+        Given { received: own.received, vrfs }
+    }
+
     /// Call it after each sweep.
     pub(super) fn review_inheritance(
         &mut self,
@@ -244,8 +244,7 @@ impl Pages {
         let own = &mut self.inheritance;
         own.retired = self.retirements.among(&own.debts, network);
         let is_old_news = |step| is_first_resync(step, kept_through, ledger);
-        let has_changed = self.debts.forgive(&own.retired, is_old_news)
-            | own.end_excuses(&mut self.debts, kept_through, network);
+        let has_changed = self.debts.forgive(&own.retired, is_old_news);
         self.is_stale |= has_changed;
         if began_resynced && !has_changed && *received == own.received {
             own.debts.retain(|it| !vrfs.contains(&it.vrf));

@@ -317,7 +317,7 @@ impl Pages {
             }
             retiring.extend(fresh.iter().flat_map(|it| self.retiring(it, network)));
             self.note_waivers(&fresh, &retiring, network);
-            inherited = self.inheritance.give(&mut debts, &self.retirements, network);
+            inherited = self.give_inheritance(&mut debts, network);
         }
         let asked = Asked {
             base: head.base,

@@ -56,10 +56,10 @@ struct Terms {
 }
 
 impl Inherited {
-    /// What is due in a record of this generation.
+    /// What a record of this generation owes. If its own steps are `known`, only what it had inherited itself.
     pub fn of_record(debts: &Debts, generation: u64, is_known: bool) -> Vec<Self> {
         let mut all = Vec::new();
-        for owed in debts.owed.iter().filter(|it| it.is_due() && (it.is_adopted || !is_known)) {
+        for owed in debts.owed.iter().filter(|it| it.is_adopted || !is_known) {
             let mut by_vrf = BTreeMap::<_, Vec<_>>::new();
             owed.parts.iter().for_each(|it| by_vrf.entry(it.vrf).or_default().push(*it));
             for (vrf, parts) in by_vrf {
@@ -96,8 +96,9 @@ impl Inherited {
         &self.owed.since
     }
 
+    /// Those that are due.
     pub fn prefixes(&self) -> impl Iterator<Item = Prefix> {
-        self.owed.parts.iter().map(|it| it.dst)
+        self.owed.parts.iter().map(|it| it.dst).filter(|_| self.owed.is_due())
     }
 
     /// Drops what a waiver names, and says whether anything is left.
@@ -177,7 +178,8 @@ impl Retirements {
                 .extend(owed.within(&difference(&owed.scope(), &own)).map(|it| (it, *has_paged)));
             retired.extend(own.ranges());
         }
-        let owed = Scope::from_iter(standing.iter().flat_map(|it| &it.0.parts).map(Part::range));
+        let due = standing.iter().filter(|it| it.0.is_due());
+        let owed = Scope::from_iter(due.flat_map(|it| &it.0.parts).map(Part::range));
         (standing, difference(&retired.into_iter().collect(), &owed))
     }
 
@@ -201,7 +203,7 @@ impl Debts {
             let alike =
                 alike.flat_map(|(_, own)| owed.parts.iter().flat_map(|it| own.within(it.range())));
             let new = owed.within(&difference(&owed.scope(), &alike.map(|it| it.0).collect()));
-            new.iter().for_each(|it| note(&mut known, it));
+            new.iter().filter(|it| it.is_due()).for_each(|it| note(&mut known, it));
             self.owed.extend(new);
         }
     }
@@ -213,7 +215,9 @@ impl Debts {
         is_old_news: impl Fn(Position) -> bool,
     ) -> bool {
         let old = self.owed.extract_if(.., |it| {
-            it.within(scope).is_some() && (it.is_adopted || is_old_news(it.since.position))
+            it.is_due()
+                && it.within(scope).is_some()
+                && (it.is_adopted || is_old_news(it.since.position))
         });
         let old = Vec::from_iter(old);
         self.owed.extend(old.iter().filter_map(|it| it.within(&difference(&it.scope(), scope))));
@@ -230,21 +234,10 @@ impl Debts {
         all
     }
 
-    /// Cuts what the steps through a position expected down to the destinations that are `left` of a root
-    /// cause's. Says whether that ended any.
-    pub(crate) fn end_excuses(
-        &mut self,
-        through: Position,
-        left: impl Fn(&str, &Scope) -> Scope,
-    ) -> bool {
-        let mut has_ended = false;
-        self.accepted.retain_mut(|it| {
-            let _ = through;
-            let own = left(&it.cause, &it.headers.within);
-            has_ended |= own != it.headers.within;
-            it.headers.within = own;
-            !it.headers.within.ranges().is_empty()
-        });
-        has_ended
+    /// Cuts what the steps through a position expected down to the destinations that are `left` of a root cause's.
+    pub(crate) fn end_excuses(&mut self, through: Position, left: impl Fn(&str, &Scope) -> Scope) {
+        for it in self.accepted.iter_mut().filter(|_| self.swept <= through) {
+            it.headers.within = left(&it.cause, &it.headers.within);
+        }
     }
 }

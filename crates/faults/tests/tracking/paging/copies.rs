@@ -270,7 +270,6 @@ fn a_loss_in_a_vrf_that_the_backup_lacks_pages_throughout() {
     let mut lost = after(&[]);
     add_vrf(&mut lost);
     lost.world.submit("tor2", in_vrf(route(NEW, json!({"ports": ["h"]}))));
-    lost.settle();
     lost.world.submit("tor2", in_vrf(unroute(NEW)));
     assert_eq!(lost.settle(), 1);
     for is_waived in [false, true] {

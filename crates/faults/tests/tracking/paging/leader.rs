@@ -70,7 +70,10 @@ impl Leader {
         let retirements = stored::decode(&stored::encode(&**self.stored_pages.retirements()));
         (self.pages, self.swept) = (pages.with_retirements(retirements.unwrap()), None);
         self.pages.handle_log(self.log.clone());
-        self.outbox = stored::decode(&stored::encode(&self.outbox)).unwrap();
+        // The node stores no outbox before the pages have its losses.
+        if !self.outbox.has_losses() {
+            self.outbox = stored::decode(&stored::encode(&self.outbox)).unwrap();
+        }
     }
 
     /// The next leader has the register only as of its last news.

@@ -161,6 +161,7 @@ fn a_copy_of_the_lost_alerts_is_heeded_although_it_comes_after_the_resyncs() {
     scene.settle();
     assert_eq!(scene.settle(), 1);
     let mut late = Scene { now_ms: scene.now_ms, ..Scene::new(Default::default()) };
+    late.leader.begin_generation(Default::default(), &[], 1000);
     late.lead("tor1", NEW, &["h"]);
     for each in [&mut late, &mut scene] {
         each.world.submit("tor1", vec![route(NEW, "discard".into())]);
