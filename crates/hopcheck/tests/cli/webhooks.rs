@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 pub fn get(address: &str, path: &str) -> Option<String> {
     let (mut socket, mut answer) = (TcpStream::connect(address).ok()?, String::new());
@@ -247,6 +247,7 @@ fn a_drill_posts_nothing_even_under_the_real_name_and_a_take_over_does() {
     }
 
     let moved = restore_elsewhere(&cluster, None, "--take-over");
+    resync(&moved, "tor1", "").exits(0);
     resync(&moved, "spine1", &null("spine1", 0, "10.1.2.2")).exits(1);
     real.until("firing", "10.1.2.2");
     let is_the_drills =
@@ -483,6 +484,78 @@ fn restore_a_backup_that_owes_an_end(is_refused: bool) {
     resync_all(&cluster, &aggregates(0).concat()).exits(0);
     manager.until_firing(&["10.9.0.2/32"]);
     assert!(!outages.refuses_a_listing.load(Ordering::SeqCst));
+}
+
+#[needs("prometheus-alertmanager")]
+#[test]
+fn an_alert_that_a_late_post_revives_is_ended_again() {
+    let (port, _reserved) = free_ports();
+    let (manager, cluster) = (Alertmanager::start(port), Cluster::fabric(&[]));
+    alert_to(&cluster, &[&manager.url()]).exits(0);
+    cluster.submit(&null("spine1", 1, "10.1.2.1")).exits(1);
+    manager.until_firing(&["10.1.2.1/32"]);
+    let late = get(&manager.address, "/api/v2/alerts").unwrap();
+    cluster.submit(&delete("spine1", 2, "10.1.2.1")).exits(0);
+    manager.until_firing(&[]);
+    // A webhook that is set anew is told of no earlier end, as after a quarter of an hour.
+    cluster.run("alerts", &["--off"], "").exits(0);
+    alert_to(&cluster, &[&manager.url()]).exits(0);
+    let (mut socket, length) = (TcpStream::connect(&manager.address).unwrap(), late.len());
+    let head = format!("Content-Type: application/json\r\nContent-Length: {length}");
+    write!(socket, "POST /api/v2/alerts HTTP/1.0\r\n{head}\r\n\r\n{late}").unwrap();
+    let mut answer = String::new();
+    socket.read_to_string(&mut answer).unwrap();
+    assert!(answer.contains(" 200 "), "{answer}");
+    cluster.submit(&null("spine1", 3, "10.1.2.2")).exits(1);
+    manager.until_firing(&["10.1.2.2/32"]);
+}
+
+/// Stands in for an Alertmanager with `--alerts.per-alertname-limit=1`, which Debian's lacks: it drops what
+/// has no room, and answers 200. Returns its URL, and the `HopcheckFault` that it has.
+fn alertmanager_with_room_for_one() -> (String, Arc<Mutex<Option<Value>>>) {
+    let (listener, kept) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(None)));
+    let (url, own) =
+        (format!("http://{}/api/v2/alerts", listener.local_addr().unwrap()), kept.clone());
+    let serve = move |mut client: TcpStream| -> std::io::Result<()> {
+        let (mut request, mut head) = (BufReader::new(client.try_clone()?), String::new());
+        while request.read_line(&mut head)? > "\r\n".len() {}
+        let length = head.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+        let mut body = vec![0; length.unwrap_or(0)];
+        request.read_exact(&mut body)?;
+        let mut kept = own.lock().unwrap();
+        let posted: Vec<Value> = serde_json::from_slice(&body).unwrap_or_default();
+        for alert in posted.into_iter().filter(|it| it["labels"]["alertname"] == "HopcheckFault") {
+            if kept.as_ref().is_none_or(|it: &Value| it["labels"] == alert["labels"]) {
+                let ends = humantime::parse_rfc3339(alert["endsAt"].as_str().unwrap()).unwrap();
+                *kept = (ends > std::time::SystemTime::now()).then_some(alert);
+            }
+        }
+        let listed = Value::from_iter(kept.clone()).to_string();
+        let head = format!("connection: close\r\ncontent-length: {}", listed.len());
+        write!(client, "HTTP/1.1 200 OK\r\n{head}\r\n\r\n{listed}")
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|it| _ = serve(it)));
+    (url, kept)
+}
+
+#[test]
+fn at_an_alertmanagers_limit_a_warning_gives_way_and_the_webhook_shows_as_failing() {
+    let (cluster, (url, kept)) = (Cluster::fabric(&[]), alertmanager_with_room_for_one());
+    let until_it_has = |severity: &str| {
+        eventually(&format!("it has a {severity} alert"), || {
+            kept.lock().unwrap().clone().filter(|it| it["labels"]["severity"] == severity)
+        })
+    };
+    alert_to(&cluster, &[&url]).exits(0);
+    cluster.submit(&change("tor1", 1, &[route("10.7.0.0/24", &["undeclared"])])).exits(1);
+    let warning = until_it_has("warning");
+    cluster.submit(&null("spine1", 1, "10.1.2.1")).exits(1);
+    until_it_has("critical");
+    until_failing(&cluster, "per-alertname-limit");
+    until_metric(&cluster, "cluster_failing_webhooks", 1.0);
+    cluster.submit(&delete("spine1", 2, "10.1.2.1")).exits(0);
+    assert_eq!(until_it_has("warning")["labels"], warning["labels"]);
+    until_metric(&cluster, "cluster_failing_webhooks", 0.0);
 }
 
 /// A healthy receiver may answer a probe with 404 too, so only a post can tell.

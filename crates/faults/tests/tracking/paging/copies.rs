@@ -144,6 +144,8 @@ fn an_expect_of_the_backup_holds_only_if_the_lost_log_had_kept_it() {
         assert_eq!(finish(&mut restore(after(&[Drain]), &lost), &lost), firing);
         let mut scene = begin(after(&[Drain]), &lost);
         scene.leader.take_listing(lost.leader.listing(0), scene.now_ms);
+        scene.settle();
+        scene.settle();
         assert_eq!(finish(&mut scene, &lost), firing, "by an Alertmanager");
     }
     let lost = after(&[Drain, Mend]);
