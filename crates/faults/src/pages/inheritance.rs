@@ -125,14 +125,16 @@ impl LostAlert {
 }
 
 impl Pages {
+    /// For a record of a release that didn't say which log it is of. Its outbox knows the `generation`.
+    pub fn assume_log(&mut self, mut log: Ancestry, generation: u64) {
+        log.restores.retain(|it| it.unix_s <= generation);
+        self.lineage.log.get_or_insert(log);
+    }
+
     /// Call it before anything else. After a restore, each outage has to show anew that it stands.
     pub fn handle_log(&mut self, log: Ancestry) {
         self.upgrade_inheritance();
-        let has_left = match &self.lineage.log {
-            Some(own) => own.fork(&log).is_some(),
-            None => log.restores.last().is_some_and(|it| self.debts.swept_ms() < it.unix_s * 1000),
-        };
-        if has_left {
+        if self.lineage.log.as_ref().is_some_and(|own| own.fork(&log).is_some()) {
             self.samples.extend(self.outages.drain(..).map(Outage::into_sample));
             self.inheritance.add([]);
         }

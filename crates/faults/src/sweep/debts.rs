@@ -81,10 +81,6 @@ impl Debts {
         Ledger::hold_for_sweeps(self.held_for_acceptances().fold(self.swept, Position::min))
     }
 
-    pub(crate) fn swept_ms(&self) -> u64 {
-        self.swept_ms
-    }
-
     /// Adds another shard's part.
     pub(super) fn merge(&mut self, mut other: Debts) {
         self.merge_owed(&mut other);

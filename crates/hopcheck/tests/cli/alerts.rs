@@ -112,7 +112,7 @@ fn a_second_loop_between_the_same_switches_pages_and_each_names_its_rule() {
     cluster.submit(&change("spine1", 1, &[route("10.1.2.0/24", &["t1"])])).exits(1);
     let first = pager.until("firing", "by spine1 #1");
     let listed = cluster.run("faults", &[], "").json().remove(0);
-    assert_eq!(first["fingerprint"], listed["id"]);
+    assert_eq!(first["labels"]["fault"], listed["id"]);
     for blame in [&first["annotations"]["blame"], &listed["blame"]] {
         assert_eq!(blame, "spine1 set route 10.1.2.0/24: ports [t1]");
     }

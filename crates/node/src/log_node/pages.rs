@@ -149,6 +149,7 @@ pub async fn follow(serving: &Background<'_>) {
     let stored = stored.with_retirements(load(ledger, RETIREMENTS_BLOB).unwrap_or_default());
     // Nobody may hear of a backup's outages.
     let mut pages = stored.clone();
+    pages.assume_log(ancestry(serving.node), stored_outbox(ledger).generation());
     pages.handle_log(ancestry(serving.node));
     serving.leadership.desk.pager.latest.send_replace(Some(pages.paging(&ledger.head()).into()));
     let mut driver = Driver {

@@ -198,6 +198,8 @@ impl Run {
         let (kept, later) = self.history.split_at(kept.min(self.history.len()));
         kept.iter().for_each(|step| _ = scene.world.record(step.clone()));
         scene.settle();
+        scene.leader.begin_generation(scene.world.ledger().head().position, &[], scene.now_ms);
+        scene.leader.paged.clear();
         scene.world.edit(later.iter().flat_map(|it| it.edits.clone()).collect(), Vec::new());
         for switch in (0..SWITCHES.len() as u32).map(SwitchId) {
             let [old, new] = [&scene.world.ledger(), &lost]
