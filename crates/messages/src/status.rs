@@ -228,6 +228,9 @@ pub struct BlindSpot {
     /// Up to when its source has reported, if it has. Only the leader's own alerts get this.
     #[serde(skip)]
     pub known_us: Option<u64>,
+    /// It is only stale, and by no more than its source means to be. Likewise.
+    #[serde(skip)]
+    pub keeps_its_lag: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
