@@ -217,6 +217,14 @@ impl Alert {
         self.annotations.get("destinations").into_iter().flat_map(|it| it.split(", "))
     }
 
+    /// What it tells of: its destinations, or else all that its labels say.
+    pub fn subjects(&self) -> Vec<String> {
+        match self.fault() {
+            Some(_) => self.named().map(String::from).collect(),
+            None => vec![self.reason()],
+        }
+    }
+
     pub fn is_of_a_loop(&self) -> bool {
         self.labels.get("kind") == Some(&Kind::Loop.to_string())
     }

@@ -6,6 +6,7 @@ use hopcheck_model::Kind;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use super::alert::CLUSTER;
 use super::{Alert, Entry, Outbox, Resync, Sightings, Webhook};
 use crate::register::Register;
 
@@ -66,6 +67,9 @@ impl From<Stored> for Outbox {
                 only.owe_firing(&key);
             }
             if serials.is_none() {
+                // In format 1, a lost alert kept that label among the others.
+                let Alert { labels, cluster, .. } = &mut entry.alert;
+                *cluster = cluster.take().or(labels.remove(CLUSTER));
                 // The last leader may have fallen before it had stored what this owes.
                 lost.extend(entry.is_lost.then(|| entry.alert.clone()));
                 entry.is_quiet = held.is_some();

@@ -271,9 +271,9 @@ impl Outbox {
             }
         }
         lasting.into_iter().for_each(|(id, alert)| self.go_on(id, alert));
-        let mut unclaimed = self.unclaimed();
+        let unclaimed = if due.is_empty() { BTreeMap::new() } else { self.unclaimed() };
         for alert in due.into_values() {
-            match self.forerunner(&alert, &mut unclaimed) {
+            match self.forerunner(&alert, &unclaimed) {
                 Some(id) => self.go_on(id, alert),
                 None => self.begin(alert),
             }

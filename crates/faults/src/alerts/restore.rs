@@ -4,6 +4,8 @@
 //! tables again and a sweep has seen those, or until an alert of this log takes it over, with its labels.
 //! One that may have ended meanwhile is *quiet* too, and isn't posted unless it is taken over.
 
+use std::collections::BTreeMap;
+
 use hopcheck_cluster::message::{BlindCause, BlindSpot};
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{Kind, Match, Position};
@@ -24,6 +26,8 @@ const UNSURE: &str = "unsure";
 const CUT_SHORT: &str = "hopcheck's log was restored, and not all of these destinations are known \
     any more; waive the first of them once all are back";
 const LOST: &str = "hopcheck's log was restored, and has no such alert now";
+
+type Unclaimed = BTreeMap<String, Vec<String>>;
 
 /// The time after a restore in which the lost alerts go on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,7 +80,9 @@ impl Outbox {
         if kept_ms.is_some_and(|&it| (1..it).contains(&copy.updated_ms)) {
             return;
         }
-        self.lost.extend(copy.lost);
+        let fired = copy.alerts.values().filter(|it| !it.is_quiet && !self.has_ended(&it.alert));
+        let fired = Vec::from_iter(fired.map(|it| it.alert.clone()));
+        self.lost.extend(copy.lost.into_iter().chain(fired));
         for (url, webhook) in &copy.webhooks {
             for entry in copy.alerts.values().filter(|_| webhook.left_ms.is_none()) {
                 self.take_lost(url, entry.clone(), now_ms);
@@ -91,6 +97,7 @@ impl Outbox {
         if is_cut_short && self.alerts.get(&alert.id()).is_none_or(Entry::is_cut_short) {
             alert.annotations.insert(UNSURE.into(), CUT_SHORT.into());
         }
+        self.lost.push(alert.clone());
         self.take_lost(url, Entry { alert, ..Entry::default() }, now_ms);
     }
 
@@ -104,13 +111,7 @@ impl Outbox {
     }
 
     fn take_lost(&mut self, url: &str, Entry { alert, is_quiet, .. }: Entry, now_ms: u64) {
-        if self.has_ended(&alert) {
-            return self.end_lost(url, alert, now_ms);
-        }
-        if !is_quiet && !self.lost.contains(&alert) {
-            self.lost.push(alert.clone());
-        }
-        if self.webhooks.get(url).is_none_or(|it| it.left_ms.is_some()) {
+        if self.has_ended(&alert) || self.webhooks.get(url).is_none_or(|it| it.left_ms.is_some()) {
             return self.end_lost(url, alert, now_ms);
         }
         // Only disks that were all rolled back can make this log give that number again.
@@ -164,30 +165,31 @@ impl Outbox {
         !self.lost.is_empty()
     }
 
-    /// The ids of the entries that may be taken over.
-    pub(super) fn unclaimed(&self) -> Vec<String> {
-        self.alerts.iter().filter(|it| it.1.reason.is_none()).map(|it| it.0.clone()).collect()
+    /// The ids of the entries that may be taken over, by each of their [subjects](Alert::subjects).
+    pub(super) fn unclaimed(&self) -> Unclaimed {
+        let mut all = Unclaimed::new();
+        for (id, Entry { alert, .. }) in self.alerts.iter().filter(|it| it.1.reason.is_none()) {
+            alert.subjects().into_iter().for_each(|it| all.entry(it).or_default().push(id.clone()));
+        }
+        all
     }
 
-    /// Takes the one whose labels a new alert gets. If lost alerts have told of all its destinations, it
-    /// would page again for the same outage. A quiet one may still fire at its webhooks.
-    pub(super) fn forerunner(&self, alert: &Alert, unclaimed: &mut Vec<String>) -> Option<String> {
-        let all = unclaimed.iter().map(|id| &self.alerts[id]).enumerate();
-        let alike = all.filter(|(_, it)| it.alert.is_of_the_sort_of(alert));
-        let names = |it: &Entry, dst: &str| it.alert.named().any(|own| own == dst);
-        let is_told = alert.named().all(|dst| alike.clone().any(|(_, it)| names(it, dst)));
-        let near = alike.filter(|(_, it)| {
-            is_told && (alert.fault().is_none() || alert.named().any(|dst| names(it, dst)))
-        });
-        let (index, _) = near.min_by_key(|(_, Entry { alert: own, is_quiet, .. })| {
-            (
-                *is_quiet,
-                !own.names_all_of(alert),
-                own.fault() != alert.fault(),
-                own.labels != alert.labels,
-            )
+    /// The one whose labels a new alert takes. If lost alerts have told of all its subjects, it would page
+    /// again for the same outage. A quiet one may still fire at its webhooks.
+    pub(super) fn forerunner(&self, alert: &Alert, unclaimed: &Unclaimed) -> Option<String> {
+        let mut near = Vec::new();
+        for subject in alert.subjects() {
+            let all = unclaimed.get(&subject)?.iter().map(|id| (id, &self.alerts[id]));
+            let mut alike =
+                all.filter(|(_, it)| it.reason.is_none() && it.alert.is_of_the_sort_of(alert));
+            near.push(alike.next()?);
+            near.extend(alike);
+        }
+        let (id, _) = near.into_iter().min_by_key(|(_, Entry { alert: own, is_quiet, .. })| {
+            let has_other_labels = (own.fault() != alert.fault(), own.labels != alert.labels);
+            (*is_quiet, !own.names_all_of(alert), has_other_labels)
         })?;
-        Some(unclaimed.swap_remove(index))
+        Some(id.clone())
     }
 
     /// Leaves out the warnings for unmodelled rules that were read from a backup's tables.

@@ -160,7 +160,9 @@ impl Webhook {
         let (mut alerts, mut name) = (Vec::new(), None);
         let mut all = Vec::from_iter(&mut self.news);
         // Where room is short, ends make it and critical alerts get it.
-        all.sort_by_key(|(id, it)| it.end.is_none().then(|| !firing[*id].alert.is_critical()));
+        all.sort_by_cached_key(|(id, it)| {
+            it.end.is_none().then(|| !firing[*id].alert.is_critical())
+        });
         for (id, news) in all {
             let alert = news.end.as_ref().map_or_else(|| &firing[id].alert, |end| &end.0);
             // The last place is kept for one that fires, so that a full post of ends shows one.

@@ -274,10 +274,11 @@ impl Pages {
         });
         let until_ms = (unix_s + EDITS_S) * 1000;
         let may_lack_an_edit = |it: &mut Sample| {
-            let is_of_a_change = it.origin == Origin::Verdict
-                && !is_first_resync(it.opened.position, kept_through, ledger);
             let ends_unlinked = it.fault.witness.paths.iter().any(|it| it.end == End::UnlinkedPort);
-            now_ms < until_ms && (ends_unlinked || it.is_of_an_unlinked_port()) && !is_of_a_change
+            now_ms < until_ms
+                && (ends_unlinked || it.is_of_an_unlinked_port())
+                && (it.origin != Origin::Verdict
+                    || is_first_resync(it.opened.position, kept_through, ledger))
         };
         let waiting = samples.extract_if(.., may_lack_an_edit).filter(|it| it.is_listed);
         self.samples.extend(waiting.map(|it| Sample { awaits_an_edit_ms: Some(until_ms), ..it }));

@@ -35,10 +35,10 @@ pub struct Retired {
 }
 
 /// All that has been retired since the first restore. It grows with the address space, and not with time.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retirements(Vec<Retirement>);
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Retirement {
     terms: Terms,
     #[serde(with = "as_prefixes")]

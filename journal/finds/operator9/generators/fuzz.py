@@ -27,7 +27,7 @@ if "p" in mode:
         c.start(*names)
 w=World(c,KS[:4]); am=start_am(); c.begin(w.base())
 c.must("alerts","--webhook",AM_URL,"--webhook",PLAIN_URL,"--after","1s"); c.must("faults")
-st={k:"ok" for k in KS}; st[5]="never"; exp=set(); waived={}
+st={k:"ok" for k in KS}; st[5]="never"; exp=set(); since={}; waived={}
 pend={}; filt=set()
 def FO(k,on): return {"op":"set_filter","id":f"f{k}","priority":10,"match":{"dst":P(k)},"action":"discard"} if on else {"op":"delete_filter","id":f"f{k}"}
 def resync(s): c.must("submit","-",lines=[w.line(s,resync=True,ops=[{"op":"clear"}]+[op(d,a) for d,a in w.tables[s].items()]+[FO(k,1) for k in filt if s=="leaf1"])],allow=(0,1,3),seconds=60)
@@ -45,7 +45,7 @@ def finishgate():
     if R.random()<.5:
         log("confirm",k,c.run("confirm","spine1",q)); st[k]=name; a=state(k,name)["spine1"]; w.tables["spine1"].pop(P(k),0)
         if a: w.tables["spine1"][P(k)]=a
-        if name!="ok": exp.add(k)
+        if name!="ok": exp.add(k); since[k]=time.time()
     else:
         u=c.json("undo","--not-installed","spine1",q)[0]; w.seqs["spine1"]=u["seq"]; log("undo",k,u["seq"],u["result"]); c.run("confirm","spine1",u["seq"])
 def nft(x): subprocess.run(["nft","-f","-"],input=x,text=True,check=True)
@@ -87,7 +87,7 @@ def change():
     name="ok" if st[k]=="never" else R.choice([s for s in STATES if s!=st[k]]) if st[k]=="ok" or (k not in exp and R.random()<.3) else "ok"
     e=st[k]=="ok" and R.random()<.25 and name!="gone" and name!="top"
     log("set",k,name,"expected"*e); w.set(k,state(k,name),e); st[k]=name; exp.discard(k)
-    if e: exp.add(k)
+    if e: exp.add(k); since[k]=time.time()
 def lead(n):
     for _ in range(12):
         l=c.leader()
@@ -134,14 +134,16 @@ for i in range(N):
         c.logs=[n for n in c.logs if n!=old]+[new]; c.write(); t=open("cluster.toml").read(); open("cluster.toml","w").write("".join(lid)+t)
         c.bins[new]=c.bins.get(old,BIN); c.start(new); c.must("log","members","--config","cluster.toml",seconds=60); c.stop(old); del c.procs[old]
     elif o=="backup" or o=="restore" and not backups:
-        b=f"b{i}"; log("backup",b); c.must("log","backup","--config","cluster.toml",b); backups.append((b,raised))
+        b=f"b{i}"; log("backup",b); c.must("log","backup","--config","cluster.toml",b); backups.append((b,raised,{k:since[k] for k in exp}))
     elif o in("restore","recover"):
         if "w" in mode: stable=False
         c.stop(*c.logs); on=R.choice(c.logs)
         if mixed and not raised:
             for n in c.logs: c.bins[n]=BIN
         if o=="restore":
-            b,raised=R.choice(backups); wipe=R.random()<.25 and not exp; log(o,b,on,"wipe"*wipe)
+            b,raised,kept=R.choice(backups); wipe=R.random()<.25; log(o,b,on,"wipe"*wipe)
+            # What the backup doesn't expect pages.
+            for k in [k for k in exp if kept.get(k)!=since[k]]: exp.discard(k); stable=False
             if wipe:
                 for n in c.logs:
                     if n!=on: shutil.rmtree(n)

@@ -74,6 +74,30 @@ fn a_suspected_loop_pages_once_the_switches_on_it_are_known_past_its_beginning()
 }
 
 #[test]
+fn a_suspected_loop_does_not_page_while_the_report_that_withdraws_it_is_on_its_way() {
+    for cause in [BlindCause::Stale, BlindCause::Held] {
+        let suspected =
+            Fabric::new().scene().world.submit("spine1", vec![via(RACKS[0], &["d2"])]).violations;
+        let mut scene = Fabric::new().scene();
+        let (switch, since_us) = ("leaf2".into(), scene.now_ms * 1000);
+        scene.leader.blind =
+            vec![BlindSpot { switch, cause: BlindCause::Stale, since_us, ..BlindSpot::default() }];
+        let doubt = Some(Reason::Stale);
+        place(&mut scene, "d2", Some(Judgement { suspected, doubt, ..Judgement::default() }));
+        scene.settle();
+        // The leader has placed it and the ledger lacks it, or it has overtaken another.
+        let spot = &mut scene.leader.blind[0];
+        (spot.cause, spot.since_us) = (cause, scene.now_ms * 1000);
+        scene.leader.blind_at = Position(if cause == BlindCause::Stale { 2 } else { 1 });
+        scene.settle();
+        assert!(scene.leader.paged("kind").is_empty(), "{cause:?}");
+        place(&mut scene, "d1", Some(Judgement::default()));
+        scene.leader.blind.clear();
+        assert_eq!(scene.settle(), 0);
+    }
+}
+
+#[test]
 fn what_an_unmodelled_rule_stands_for_is_no_outage_until_that_is_known() {
     let route = unmodelled(json!({"match": {"dst": RACKS[0]}, "stage": "route", "priority": 24}));
     for ops in [[json!({"op": "clear"}), unmodelled(json!({}))], [unroute(RACKS[0]), route]] {
