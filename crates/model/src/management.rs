@@ -10,8 +10,7 @@ use std::sync::Arc;
 use crate::json::Malformed;
 use crate::typos::exits;
 use crate::{
-    Action, Change, Filter, Interface, Name, Network, Op, Port, PortSet, Prefix, Role, Step,
-    SwitchId,
+    Action, Change, Interface, Name, Network, Op, Port, PortSet, Prefix, Role, Step, SwitchId,
 };
 
 /// In a port's name, it comes between an interface and one of several neighbours on its segment.
@@ -80,7 +79,7 @@ impl PortRoles {
         let interfaces = &self.0.get(&change.switch)?.interfaces;
         change.ops.iter().enumerate().find_map(|(index, op)| {
             let Op::SetFilter(filter) = op else { return None };
-            if let Some(part) = filter.missed_part(network, change.switch) {
+            if let Some(part) = filter.missed_parts(network.switch(change.switch).ports.keys()).next() {
                 let problem = format!(
                     "its interface is on a LAN, so it would also meet the packets of {part:?}; add each such port to `ports`"
                 );
@@ -142,15 +141,6 @@ impl Ports {
     }
 }
 
-impl Filter {
-    /// A port that stands for a neighbour of one of its own. Lowered filters tell those apart by right.
-    fn missed_part<'a>(&self, network: &'a Network, switch: SwitchId) -> Option<&'a Name> {
-        let own = self.ports.as_ref().filter(|_| !self.may_be_a_piece())?;
-        let is_part = |name: &str| name.split_once(TO).is_some_and(|it| own.contains(it.0));
-        network.switch(switch).ports.keys().find(|it| is_part(it) && !own.contains(it))
-    }
-}
-
 /// The group that it forwards to.
 fn group_of(op: &Op) -> Option<&Name> {
     let action = match op {
@@ -159,6 +149,12 @@ fn group_of(op: &Op) -> Option<&Name> {
         _ => return None,
     };
     if let Action::Group(id) = action.forwarding() { Some(id) } else { None }
+}
+
+/// Those of a port's interface.
+pub fn subnets_of<'a>(all: &'a [Interface], port: &'a str) -> impl Iterator<Item = Prefix> {
+    let name = port.split_once(TO).map_or(port, |it| it.0);
+    all.iter().filter(move |it| it.name == name).flat_map(|it| &it.addresses).map(|it| it.subnet())
 }
 
 /// Whether a route with no gateway is for a management port's own subnet. One with no known
