@@ -183,8 +183,9 @@ impl<T: Clone> Gate<T> {
         match problem.or_else(|| is_amid_a_burst.then(busy)) {
             Some(problem) => self.refuse(candidate, problem, view),
             None => {
-                let states = self.installs.take_new_states();
-                self.out.actions.extend((!states.is_empty()).then_some(Action::Log(states)));
+                // No later leader could tell from the step which changes it has left rules to.
+                let states = (overtaken > 0).then(|| self.installs.take_new_states());
+                self.out.actions.extend(states.filter(|it| !it.is_empty()).map(Action::Log));
                 candidate.step = Arc::new(step);
                 self.place(vec![(candidate, None)], view);
             }

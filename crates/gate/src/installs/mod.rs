@@ -189,15 +189,13 @@ impl<T> Installs<T> {
             }
         }
         later.retain(|&id| table.get(id).1.seq > seq && !table.get(id).1.state.goes_ahead_anyway());
-        let mut latest = None;
+        let awaited = later.iter().map(|&id| &table.get(id).1).filter(|it| table.expects_word(it));
+        let latest = awaited.map(|it| it.seq).max();
         for id in later {
-            let change = &table.get(id).1;
-            if !table.expects_word(change) {
+            let state = table.get(id).1.state;
+            if latest.is_none() {
                 table.note(id, |it| it.before = Before::Unknown);
-                continue;
-            }
-            latest = Some(change.seq);
-            if change.state.needs_evidence && !change.state.was_clear() {
+            } else if state.needs_evidence && !state.was_clear() {
                 table.deny(id, Setback::ToBeUndone { switch, seq });
             }
         }

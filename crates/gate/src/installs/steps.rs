@@ -214,6 +214,7 @@ impl InstallTable {
             self.end_wait(id, Clearance::NotPending);
             self.set_back(id, &footprint, Setback::Undone { switch, seq });
             self.end(id, Clearance::NotPending);
+            self.unstored.is_urgent = true;
         }
         is_covered
     }

@@ -374,6 +374,21 @@ fn a_change_that_is_gated_again_takes_the_place_of_its_own_inverse() {
 }
 
 #[test]
+fn a_new_leader_knows_that_it_has() {
+    for pause in 0..10 {
+        let mut world = ring_world();
+        world.pass("s0", A);
+        world.roll_back("s0", 1);
+        world.ticks(SECOND + 4 * pause);
+        world.pass("s0", A);
+        world.must_be_clear("s0", 3);
+        world.replace_leader_after(0);
+        let inverse = world.wait("s0", 2);
+        assert_eq!(world.told(inverse), InstallAnswer::NotPending);
+    }
+}
+
+#[test]
 fn a_new_leader_takes_the_confirmation_of_an_overdue_change_at_its_word() {
     let mut world = ring_world();
     world.pass("s0", A);

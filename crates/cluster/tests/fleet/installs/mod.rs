@@ -176,6 +176,9 @@ fn time_runs_only_once_a_sender_has_been_told_and_starts_anew_when_it_asks_again
 /// What a controller is at, with its change.
 enum Deploy {
     Idle,
+    Pausing {
+        ticks_left: usize,
+    },
     /// `undone` is the race's count when it began.
     Gating {
         ticket: usize,
@@ -204,6 +207,8 @@ enum Deploy {
 struct Race {
     world: World,
     sender: Sender,
+    /// Controllers pause after an undo, as the manual says.
+    pauses: bool,
     ring: Ring,
     oracle: Oracle,
     tables: Vec<Tables>,
@@ -219,7 +224,7 @@ struct Race {
 }
 
 impl Race {
-    fn run(seed: u64, waits: bool, sender: Sender) -> Self {
+    fn run(seed: u64, waits: bool, sender: Sender, pauses: bool) -> Self {
         let (mut world, ring) = (ring_world(), Ring::new(seed));
         world.rng = rand::SeedableRng::seed_from_u64(seed);
         let mut oracle = Oracle::new(ring.network.clone());
@@ -236,6 +241,7 @@ impl Race {
             undoing: 0,
             faults: 0,
             sender,
+            pauses,
             inverses: 0,
             setbacks: BTreeMap::new(),
         };
@@ -267,6 +273,8 @@ impl Race {
                 world.submit_if_safe(Change { seq: Seq(0), ..self.ring.change_among(2) });
                 Deploy::Gating { ticket: world.sent.len() - 1, undone: self.undone }
             }
+            Deploy::Pausing { ticks_left: 0 } => Deploy::Idle,
+            Deploy::Pausing { ticks_left } => Deploy::Pausing { ticks_left: ticks_left - 1 },
             Deploy::Gating { ticket, .. } if world.sent[ticket].1.is_empty() => deploy,
             Deploy::Gating { ticket, undone } => world.fate(ticket).map_or(Deploy::Idle, |at| {
                 let placed = world.ledger.steps(Position(at - 1)).next().unwrap().unwrap();
@@ -302,7 +310,9 @@ impl Race {
                 Some(EditOutcome::Placed(at)) if at <= world.leader.committed() => {
                     self.undone += 1;
                     self.setbacks.insert(setback_by(change), Some(self.undone));
-                    if self.sender != Sender::SaysNothing {
+                    if self.pauses {
+                        return Deploy::Pausing { ticks_left: world.rng.random_range(0..40) };
+                    } else if self.sender != Sender::SaysNothing {
                         return Deploy::Idle;
                     }
                     let placed = world.ledger.steps(Position(at.0 - 1)).next().unwrap().unwrap();
@@ -360,17 +370,30 @@ fn racing_controllers_that_wait_make_no_fault_whatever_becomes_of_their_installs
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(8, |it| it.parse().unwrap());
     let (mut installed, mut gated_again, mut faults_unless_waiting) = (0, 0, 0);
     for seed in 0..seeds {
-        let race = Race::run(seed, true, Sender::SaysNotInstalled);
+        let race = Race::run(seed, true, Sender::SaysNotInstalled, false);
         assert_eq!(race.faults, 0, "seed {seed}");
         assert_eq!(race.recorded_tables(), race.tables, "seed {seed}");
         installed += race.installed;
         gated_again += race.gated_again;
-        faults_unless_waiting += Race::run(seed, false, Sender::SaysNotInstalled).faults;
+        faults_unless_waiting += Race::run(seed, false, Sender::SaysNotInstalled, false).faults;
     }
     println!("{installed} installed, {gated_again} gated again, {faults_unless_waiting} avoided");
-    // About as many are gated again as installed, since each undo can set off others.
-    assert!(installed > 110 * seeds as usize && (1..3 * installed / 2).contains(&gated_again));
+    assert!(installed > 110 * seeds as usize && gated_again > 0);
     assert!(faults_unless_waiting > 0, "these races are harmless anyway");
+}
+
+/// Each undo can set off others. Without a pause, how many goes by how long a verdict takes.
+#[test]
+fn fewer_are_gated_again_than_installed_if_they_pause_first() {
+    let (mut installed, mut gated_again) = (0, 0);
+    for seed in 0..8 {
+        let race = Race::run(seed, true, Sender::SaysNotInstalled, true);
+        assert_eq!((race.faults, race.recorded_tables()), (0, race.tables), "seed {seed}");
+        installed += race.installed;
+        gated_again += race.gated_again;
+    }
+    println!("{installed} installed, {gated_again} gated again");
+    assert!(installed > 110 * 8 && (1..installed).contains(&gated_again));
 }
 
 #[test]
@@ -378,7 +401,7 @@ fn nor_do_they_if_they_undo_with_no_word_and_install_their_inverses() {
     let seeds = std::env::var("HOPCHECK_SEEDS").map_or(8, |it| it.parse().unwrap());
     let (mut installed, mut gated_again, mut inverses) = (0, 0, 0);
     for seed in 0..seeds {
-        let race = Race::run(seed, true, Sender::SaysNothing);
+        let race = Race::run(seed, true, Sender::SaysNothing, false);
         assert_eq!((race.faults, race.recorded_tables()), (0, race.tables), "seed {seed}");
         installed += race.installed;
         gated_again += race.gated_again;

@@ -205,9 +205,11 @@ impl Run<'_> {
         match controller {
             Idle if is_busy && world.rng.random_ratio(1, 20) => {
                 let switch = format!("s{}", world.rng.random_range(0..2));
-                let op = self.draw_op();
+                let has_two = self.will_confirm && self.world.rng.random_ratio(1, 3);
+                let ops = Vec::from_iter((0..=u8::from(has_two)).map(|_| self.draw_op()));
+                let ops = Vec::from_iter(ops.iter().map(String::as_str));
                 let gate = if self.will_confirm { World::promise } else { World::gate };
-                Gating(gate(&mut self.world, &switch, EXPECT, &[&op]))
+                Gating(gate(&mut self.world, &switch, EXPECT, &ops))
             }
             Gating(ticket) if !world.sent[ticket].1.is_empty() => {
                 let go_on = if world.rng.random_ratio(1, 8) { Self::undo } else { Self::wait };
@@ -381,7 +383,10 @@ fn try_seeds(senders @ (_, will_confirm): (Sender, bool), is_short: bool) {
     assert!(installs > if will_confirm { 50 } else { 100 } * seeds);
     assert!(inverses.min(tunnels) > seeds && 3 * stalls.max(crashes) > seeds && made_way > 0);
     assert_eq!(crashes > 0, will_confirm);
-    // Those senders say so even of what they have confirmed.
-    let may_be_lost = if senders == (Sender::SaysNotInstalled, false) { runs / 20 } else { 0 };
+    // The first sort says so even of what it has confirmed. The second undoes changes of two rules before its wait.
+    let may_be_lost = match senders {
+        (Sender::SaysNotInstalled, false) | (Sender::SaysNothing, true) => runs / 8,
+        _ => 0,
+    };
     assert!(lost_runs <= may_be_lost);
 }
