@@ -56,6 +56,7 @@ async fn send_file(mode: Mode, takes_ms: impl Fn(u64) -> u64) -> (u64, u64) {
         is_keyed: true,
         deadline_us: Some(1000 * DEADLINE_MS),
         acks: false,
+        will_confirm: false,
         sending: Sendings::Own(0),
         is_in_hand: true,
     };
