@@ -222,7 +222,7 @@ fn settings(family: &str, keys: &[&str]) -> String {
 
 /// The filters of each qdisc, after a line that says whose they are.
 fn tc_filters(qdiscs: &str) -> anyhow::Result<String> {
-    let mut places = BTreeSet::new();
+    let (mut places, mut leaves) = (BTreeSet::new(), String::new());
     for line in qdiscs.lines() {
         let ["qdisc", kind, handle, "dev", name, parent, ..] =
             Vec::from_iter(line.split_whitespace())[..]
@@ -236,7 +236,12 @@ fn tc_filters(qdiscs: &str) -> anyhow::Result<String> {
             // `tc filter show dev eth1 root` lists nothing.
             (_, "0:", "root") => vec![String::new()],
             (_, "0:", _) => vec![],
-            ("htb", ..) => htb_parents(name, handle)?,
+            ("htb", ..) => {
+                let [inner, others] = htb_classes(name, handle)?;
+                // No packet meets a leaf's filters.
+                leaves.extend(others.iter().map(|it| format!("dev {name} parent {it}\n")));
+                inner.iter().map(|it| format!("parent {it}")).collect()
+            }
             _ => vec![format!("parent {handle}")],
         };
         places
@@ -252,20 +257,23 @@ fn tc_filters(qdiscs: &str) -> anyhow::Result<String> {
         let text = output_if(&format!("tc filter show {place}"), &["Cannot find device"])?;
         Ok(text.map(|text| format!("{place}\n{text}")).unwrap_or_default())
     };
-    places.iter().map(listing).collect()
+    places.iter().map(listing).chain([Ok(leaves)]).collect()
 }
 
-/// The qdisc, and those of its classes that have others inside. Each can have filters.
-fn htb_parents(name: &str, handle: &str) -> anyhow::Result<Vec<String>> {
+/// The qdisc with those of its classes that have others inside, and then its leaves.
+fn htb_classes(name: &str, handle: &str) -> anyhow::Result<[BTreeSet<String>; 2]> {
     let classes = output_if(&format!("tc class show dev {name}"), &["Cannot find device"])?;
-    let parents =
-        classes.iter().flat_map(|it| it.lines()).filter_map(|line| {
-            match Vec::from_iter(line.split_whitespace())[..] {
-                ["class", "htb", _, "parent", parent, ..] => Some(parent),
-                _ => None,
-            }
-        });
-    Ok(parents.chain([handle]).map(|it| format!("parent {it}")).collect())
+    let (mut inner, mut all) = (BTreeSet::from([handle.to_owned()]), BTreeSet::new());
+    for line in classes.iter().flat_map(|it| it.lines()) {
+        if let ["class", "htb", class, place, parent, ..] =
+            Vec::from_iter(line.split_whitespace())[..]
+        {
+            all.insert(class.to_owned());
+            inner.extend((place == "parent").then(|| parent.to_owned()));
+        }
+    }
+    let leaves = &all - &inner;
+    Ok([inner, leaves])
 }
 
 fn output(command: &str) -> anyhow::Result<String> {

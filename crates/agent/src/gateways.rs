@@ -1,4 +1,4 @@
-//! The kernel's neighbour entries that have failed, or were set by hand or by a routing daemon.
+//! The kernel's neighbour entries: those that have failed, are fixed, or have been learnt.
 //!
 //! They are polled, since the kernel announces every refresh of every entry, and few of those matter.
 
@@ -37,6 +37,8 @@ pub struct Gateways {
     pub forwarding: Arc<ForwardingEntries>,
     /// By interface, the link-layer addresses of the neighbours that a bridge has an entry for.
     pub bridged: BTreeMap<u32, BTreeMap<IpAddr, Vec<u8>>>,
+    /// By interface, the link-layer addresses of the neighbours whose entries aren't fixed.
+    pub learnt: BTreeMap<u32, Arc<BTreeMap<IpAddr, Vec<u8>>>>,
     /// Those that had failed when the kernel collected their entries, and have not answered since.
     pub collected: BTreeSet<Neighbour>,
 }
@@ -85,6 +87,7 @@ impl Poll {
     fn handle(&mut self, neighbours: Vec<NeighbourMessage>) -> Gateways {
         let (mut all, asked) = (BTreeMap::new(), std::mem::take(&mut self.unanswered));
         let (mut gone, mut failed) = (std::mem::take(&mut self.failed), BTreeSet::new());
+        let mut learnt = BTreeMap::<_, Arc<BTreeMap<_, _>>>::new();
         for entry in neighbours {
             let key = (entry.index, entry.address);
             let had_failed = gone.remove(&key) | self.collected.remove(&key);
@@ -96,12 +99,20 @@ impl Poll {
                 failed.extend(
                     (entry.state == FAILED || had_failed || asked.contains(&key)).then_some(key),
                 );
+            } else if entry.state != NOARP {
+                let own = Arc::make_mut(learnt.entry(entry.index).or_default());
+                own.insert(entry.address, entry.mac);
             }
         }
         self.collected.extend(gone);
         self.failed = failed;
         all.extend(self.failed.union(&self.collected).map(|&it| (it, Resolution::Failed)));
-        Gateways { resolutions: all, collected: self.collected.clone(), ..Gateways::default() }
+        Gateways {
+            resolutions: all,
+            learnt,
+            collected: self.collected.clone(),
+            ..Gateways::default()
+        }
     }
 }
 
@@ -140,6 +151,11 @@ impl Gateways {
         mut hops: impl Iterator<Item = Neighbour>,
         damaged: &BTreeSet<u32>,
     ) -> bool {
+        if (&self.resolutions, &self.forwarding, &self.bridged)
+            == (&other.resolutions, &other.forwarding, &other.bridged)
+        {
+            return false;
+        }
         let (is_sent_otherwise, mut seen) =
             (self.forwarding.differences(&other.forwarding), BTreeSet::new());
         let differs = |hop: Neighbour| {

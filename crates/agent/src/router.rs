@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
 use hopcheck_feeds::linux::{Configuration, IpRoute, is_a_daemon};
 use hopcheck_feeds::{DamagedBridges, Device, InterfaceKind, Surroundings, is_forwarded};
@@ -91,11 +92,26 @@ impl Router {
         let listed = old.resolutions.keys().chain(self.gateways.resolutions.keys()).copied();
         let linked =
             listed.filter(|it| around.is_some_and(|around| around.has_a_neighbour_at(it.1)));
-        old.differ_for(
-            &self.gateways,
-            self.next_hops().chain(linked),
-            &self.on_damaged_bridges(self.interfaces()),
-        )
+        around.is_some_and(|it| self.misled(&old, it).ne(self.misled(&self.gateways, it)))
+            || old.differ_for(
+                &self.gateways,
+                self.next_hops().chain(linked),
+                &self.on_damaged_bridges(self.interfaces()),
+            )
+    }
+
+    /// The neighbours whose learnt entries lead elsewhere than the model does.
+    fn misled(
+        &self,
+        gateways: &Gateways,
+        around: &Surroundings,
+    ) -> impl Iterator<Item = Neighbour> {
+        gateways.learnt.iter().flat_map(move |(&index, all)| {
+            let is_misled = move |(ip, mac): &(&IpAddr, &Vec<u8>)| {
+                self.name_of(index).is_some_and(|it| around.is_misled(it, **ip, mac))
+            };
+            all.iter().filter(is_misled).map(move |it| (index, *it.0))
+        })
     }
 
     /// The indices of the interfaces that are, or are on, a bridge with a dead member.
@@ -171,7 +187,9 @@ impl Router {
                 })
         };
         let is_plain = |it: &RouteEvent| {
-            self.configuration.is_plain(&it.route.describe(it.dst, &self.names))
+            let route = it.route.describe(it.dst, &self.names);
+            self.configuration.is_plain(&route)
+                && around.declares_shares_of(&route)
                 && !around.has_a_neighbour_in(it.dst)
                 && !self.routes.get(it.dst).iter().chain([&it.route]).any(|own| asks(it.dst, own))
         };
@@ -253,6 +271,10 @@ impl Router {
             if let Some(interface) = name.and_then(|it| device.interfaces.get_mut(it)) {
                 interface.resolutions.insert(*address, resolution.clone());
             }
+        }
+        for (index, learnt) in &self.gateways.learnt {
+            let interface = self.name_of(*index).and_then(|it| device.interfaces.get_mut(it));
+            interface.into_iter().for_each(|it| it.learnt = learnt.clone());
         }
         for index in self.on_damaged_bridges(&device) {
             let answers = self.gateways.bridged.get(&index).cloned().unwrap_or_default();

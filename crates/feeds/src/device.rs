@@ -42,6 +42,8 @@ pub struct Device {
     pub(crate) route_rules: BTreeMap<Family, Vec<RouteRule>>,
     /// Shared, since the agent copies a device for each event.
     pub(crate) policy: Arc<Policy>,
+    /// The objects of its nftables and iptables, if a rule depends on connection tracking.
+    pub(crate) stateful_rules: Option<Arc<Vec<serde_json::Value>>>,
     /// Those that belong to no route or policy. They name no VRF.
     pub unmodelled: Vec<Unmodelled>,
     /// The same, each for one port. They don't count if it turns out to be for management.
@@ -72,7 +74,8 @@ pub struct Device {
     pub vrfs_fall_through: BTreeSet<Family>,
     /// Whether the dumps list its interfaces, beyond naming some in routes.
     pub lists_interfaces: bool,
-    /// Its IPv4 addresses that have lost their `local` routes, and for which it so answers no ARP.
+    /// The addresses that it lists and doesn't answer for: they have lost their `local` routes, or have yet
+    /// to pass IPv6's check for duplicates.
     pub unanswered: BTreeSet<IpAddr>,
     /// The names of the files that it was imported from.
     pub(crate) dumps: BTreeSet<String>,
@@ -111,6 +114,8 @@ pub struct Interface {
     pub does_not_forward: BTreeSet<Family>,
     /// For each neighbour whose link-layer address doesn't come from its own answers.
     pub resolutions: BTreeMap<IpAddr, Resolution>,
+    /// The link-layer addresses that it now uses for the other neighbours.
+    pub learnt: Arc<BTreeMap<IpAddr, Vec<u8>>>,
     /// It has the flag `NOARP`, so the kernel gives each neighbour an entry with the interface's own address.
     pub asks_nobody: bool,
     pub takes_no_ipv6: bool,
@@ -122,6 +127,8 @@ pub struct Interface {
     pub arp: Arp,
     /// It answers ARP only if the route back to the asker leaves by it.
     pub has_arp_filter: bool,
+    /// With `arp_ignore` at 3.
+    pub ignores_arp_for_host_scope: bool,
     /// With `arp_announce`. Otherwise it asks for the next hop of the device's own packet from that packet's source.
     pub asks_from_its_own: bool,
     /// IPv6's neighbour discovery may not get in or out.

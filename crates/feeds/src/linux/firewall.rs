@@ -50,5 +50,6 @@ pub(super) fn read(device: &mut Device, dumps: &Dumps) -> anyhow::Result<()> {
     })?;
     policies.doubt_discovery(device, &objects)?;
     policies.add_to(device);
+    device.stateful_rules = nft::is_stateful(&objects).then(|| objects.into());
     Ok(())
 }

@@ -8,7 +8,7 @@ use serde_json::json;
 use super::interfaces::{AddrInfo, IpLink, IpLinks};
 
 /// The kinds of link that matter, as `ip -d` begins a line with them.
-const KINDS: [&str; 25] = [
+const KINDS: [&str; 31] = [
     "vrf",
     "vxlan",
     "vlan",
@@ -34,6 +34,12 @@ const KINDS: [&str; 25] = [
     "ovpn",
     "macvlan",
     "ipvlan",
+    "macvtap",
+    "ipvtap",
+    "macsec",
+    "netkit",
+    "ifb",
+    "openvswitch",
 ];
 
 /// One file may have both tools' text.
@@ -98,6 +104,7 @@ fn read_line(link: &mut IpLink, words: &[&str]) -> Option<()> {
                 ("port", "dstport"),
                 ("tos", "tos"),
                 ("ttl", "ttl"),
+                ("mode", "mode"),
             ]
             .into_iter()
             .for_each(|(key, word)| detail(key, after(word)));
@@ -109,13 +116,10 @@ fn read_line(link: &mut IpLink, words: &[&str]) -> Option<()> {
             link.linkinfo.info_kind = kind.into();
         }
         ["bridge_slave", ..] => {
-            let settings = [
-                ("state", json!(after("state"))),
-                ("locked", json!(after("locked") == Some("on"))),
-                ("learning", json!(after("learning") != Some("off"))),
-                ("flood", json!(after("flood") != Some("off"))),
-            ];
-            link.linkinfo.info_slave_data = settings.map(|(key, it)| (key.into(), it)).into();
+            let flags = words.windows(2).filter(|it| matches!(it[1], "on" | "off"));
+            let flags = flags.map(|it| (it[0].into(), json!(it[1] == "on")));
+            let state = ("state".into(), json!(after("state")));
+            link.linkinfo.info_slave_data = flags.chain([state]).collect();
             link.linkinfo.info_slave_kind = "bridge".into();
         }
         ["VLAN" | "VxLAN", "Id", id, ..] => {
@@ -123,7 +127,8 @@ fn read_line(link: &mut IpLink, words: &[&str]) -> Option<()> {
             detail("local", after("IP:"));
         }
         ["VTEP", "IP:", address, ..] => detail("local", Some(address)),
-        ["Interface", "Type", kind] if kind != "Other" => {
+        // For a member, FRR names that role in place of the kind.
+        ["Interface", "Type", kind] if kind != "Other" && !kind.ends_with("_slave") => {
             link.linkinfo.info_kind = kind.to_lowercase()
         }
         ["flags:", list] | [list, ..] if list.starts_with('<') => {
@@ -165,6 +170,8 @@ fn read_line(link: &mut IpLink, words: &[&str]) -> Option<()> {
                 prefixlen,
                 dadfailed,
                 tentative: words.contains(&"tentative"),
+                optimistic: words.contains(&"optimistic"),
+                scope: after("scope").unwrap_or_default().into(),
             });
         }
         _ => {}

@@ -1,12 +1,12 @@
 //! Interfaces, as `ip -j -d addr` has them.
 //!
-//! The fields that aren't read here are counters, sizes and the settings of the link layer.
+//! The fields that aren't read here or in `link_layer` are counters, sizes and timers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
 
-use hopcheck_model::{Family, Name, Stage};
+use hopcheck_model::{Name, Stage};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::Value;
@@ -63,6 +63,8 @@ pub(super) struct AddrInfo {
     pub prefixlen: u8,
     pub dadfailed: bool,
     pub tentative: bool,
+    pub optimistic: bool,
+    pub scope: String,
 }
 
 /// A device's interfaces, by name.
@@ -143,7 +145,7 @@ impl IpLinks {
                 .clone()
                 .filter(|it| info_kind != "veth" && *it != link.ifname && self.0.contains_key(it));
             interface.vlan = link.number("id").filter(|_| info_kind == "vlan").map(|it| it as u16);
-            interface.shares_parent = matches!(info_kind, "macvlan" | "ipvlan");
+            interface.shares_parent = matches!(info_kind, "macvlan" | "macvtap" | "ipvlan");
             interface.is_bridge = has_details.then_some(info_kind == "bridge");
             interface.is_veth = info_kind == "veth";
             interface.aliases = link.altnames.iter().chain(&link.address).cloned().collect();
@@ -167,42 +169,18 @@ impl IpLinks {
         device.tunnels = tunnels.collect();
     }
 
-    /// Declares the ports whose link layer may stop packets. Call it once the device has its settings.
-    pub(super) fn doubt_ports(&self, device: &mut Device) {
-        for IpLink { ifname, linkinfo, .. } in self.0.values() {
-            let Some(port) = device.interfaces.get(ifname).filter(|it| !it.is_down) else {
-                continue;
+    /// Call it once the device has its routes and settings.
+    pub(super) fn add_unusable_addresses(&self, device: &mut Device) {
+        for (name, port) in device.interfaces.iter().filter(|it| it.1.is_port() && !it.1.is_down) {
+            let is_unusable = |it: &&AddrInfo| {
+                it.dadfailed
+                    || it.tentative && !it.optimistic
+                    || port.ignores_arp_for_host_scope && it.scope == "host"
             };
-            let is_routed = port.is_port() && port.kind == InterfaceKind::Port;
-            let link = &self.0[ifname];
-            if is_routed
-                && link.has("NOARP")
-                && link.has("BROADCAST")
-                && linkinfo.info_kind != "ipvlan"
-            {
-                let why = "it neither asks for neighbours' addresses nor answers for its own";
-                for family in Family::ALL {
-                    device.doubt_neighbours(ifname, family, &format!("NOARP on {ifname}"), why);
-                }
-            }
-            // Where spanning tree blocks one member, it has another way.
-            let member = |key| linkinfo.info_slave_data.get(key).unwrap_or(&Value::Null);
-            let is_idle =
-                matches!(member("state").as_str(), Some("disabled" | "listening" | "learning"));
-            let is_for_known_hosts = *member("locked") == true
-                || *member("learning") == false && *member("flood") == false;
-            if linkinfo.info_slave_kind == "bridge" && (is_idle || is_for_known_hosts) {
-                let why = "it is up, and its bridge passes no frames by it, or only known hosts'";
-                for stage in [Stage::In, Stage::Out] {
-                    self.add_unmodelled(
-                        device,
-                        ifname,
-                        stage,
-                        format!("bridge member {ifname}"),
-                        why,
-                    );
-                }
-            }
+            let all = self.0.get(name).into_iter().flat_map(|it| &it.addr_info);
+            device
+                .unanswered
+                .extend(all.filter(is_unusable).flat_map(|it| it.local.parse::<IpAddr>()));
         }
     }
 
@@ -263,7 +241,7 @@ impl IpLinks {
 }
 
 impl IpLink {
-    fn has(&self, flag: &str) -> bool {
+    pub(super) fn has(&self, flag: &str) -> bool {
         self.flags.iter().flatten().any(|it| it == flag)
     }
 

@@ -5,9 +5,11 @@ mod firewall;
 mod interface_text;
 mod interfaces;
 mod iptables;
+mod link_layer;
 mod neighbours;
 mod netconf;
 mod nft;
+mod queues;
 mod route_dump;
 mod routes;
 mod rules;
@@ -21,6 +23,7 @@ use hopcheck_model::Family;
 pub use self::configuration::Configuration;
 pub(crate) use self::interfaces::{IpLink, IpLinks};
 use self::netconf::add_netconf;
+pub(crate) use self::nft::{TwoWayRule, two_way_rules};
 use self::routes::add_route;
 pub(crate) use self::routes::tunnel_or_forward;
 pub use self::routes::{IpNextHop, IpRoute};
@@ -101,5 +104,6 @@ pub(crate) fn read_policy(
     dumps.each(&["netconf.json"], |text| add_netconf(device, text))?;
     sysctl::read(device, links, dumps)?;
     links.doubt_ports(device);
+    links.add_unusable_addresses(device);
     firewall::read(device, dumps)
 }

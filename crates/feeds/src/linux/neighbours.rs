@@ -74,7 +74,11 @@ fn add(device: &mut Device, text: &str) -> anyhow::Result<()> {
                 let is_by_hand = state == "PERMANENT" || !flags.contains_key("extern_learn");
                 Resolution::Fixed { mac: octets(&lladdr), is_by_hand }
             }
-            _ => continue,
+            _ => {
+                let own = device.interfaces.get_mut(&dev).filter(|_| !lladdr.is_empty());
+                own.map(|it| Arc::make_mut(&mut it.learnt).insert(dst, octets(&lladdr)));
+                continue;
+            }
         };
         if let Some(interface) = device.interfaces.get_mut(&dev) {
             interface.resolutions.insert(dst, resolution);

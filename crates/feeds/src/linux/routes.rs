@@ -11,7 +11,7 @@ use crate::device::{
 };
 use crate::device::{LOCAL_TABLE, dead_port, host, is_host};
 use crate::policy::ranges;
-use crate::special_addresses::needs_arp;
+use crate::special_addresses::{is_forwarded, needs_arp};
 
 /// That of a VRF's last resort, which only stops the lookup from going on to the main table.
 const UNREACHABLE_DEFAULT_METRIC: i64 = 4_278_198_272;
@@ -196,11 +196,13 @@ fn target(device: &Device, route: &IpRoute) -> Option<RouteTarget> {
         "broadcast" if device.lists_interfaces && !ends_a_subnet(device, route) => {
             RouteTarget::unmodelled("it makes a broadcast address of one that a host may have")
         }
-        "broadcast" | "multicast" | "unspec" => return None,
+        "broadcast" => return None,
+        "multicast" if !is_forwarded(route.dst) => return None,
         // Old kernels list an entry like this in each IPv6 table.
-        "unreachable" if matches!(route.metric, 0xffff_ffff | -1) => return None,
+        "unreachable" | "unspec" if matches!(route.metric, 0xffff_ffff | -1) => return None,
         "unreachable" if route.metric == UNREACHABLE_DEFAULT_METRIC => RouteTarget::Missing,
-        "local" | "anycast" => RouteTarget::Deliver,
+        "local" => RouteTarget::Deliver,
+        "anycast" if route.dst.family() == Family::V6 => RouteTarget::Deliver,
         "blackhole" | "unreachable" => RouteTarget::Discard,
         "prohibit" => RouteTarget::Deny,
         "throw" => RouteTarget::Throw,

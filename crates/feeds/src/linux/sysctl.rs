@@ -55,6 +55,7 @@ fn add(device: &mut Device, text: &str, family: Family) -> anyhow::Result<()> {
                         _ => Arp::ForAny,
                     };
                     interface.arp = interface.arp.max(answers);
+                    interface.ignores_arp_for_host_scope |= (key, value) == ("arp_ignore", "3");
                     interface.has_arp_filter |= key == "arp_filter";
                 }
                 _ => {}

@@ -6,51 +6,17 @@ use std::net::{IpAddr, Ipv4Addr};
 use hopcheck_model::{Hook, Match, Name, Stage};
 
 use super::IpLinks;
+use super::queues::{Filters, acting_qdiscs};
 use crate::device::{Device, InterfaceKind, host};
 use crate::files::Dumps;
 
-/// These lose a packet only under load, unless one of their filters has an action.
-const MERE_QUEUES: [&str; 23] = [
-    "noqueue",
-    "noop",
-    "pfifo_fast",
-    "pfifo",
-    "bfifo",
-    "pfifo_head_drop",
-    "mq",
-    "mqprio",
-    "multiq",
-    "prio",
-    "ets",
-    "fq",
-    "fq_codel",
-    "codel",
-    "pie",
-    "fq_pie",
-    "cake",
-    "sfq",
-    "red",
-    "gred",
-    "tbf",
-    "htb",
-    "netem",
-];
-
-/// Those of them that are there to sort packets by filters.
-const SORTERS: [&str; 3] = ["prio", "ets", "htb"];
-/// The hook that `tc filter show` lists if it is given none.
-const ROOT: &str = "";
-
 /// Call it once the device has its interfaces.
 pub(super) fn read(device: &mut Device, links: &IpLinks, dumps: &Dumps) -> anyhow::Result<()> {
-    let (mut hooked, mut listed) = (BTreeSet::new(), BTreeSet::new());
-    dumps.each(&["tc-filters.txt"], |text| {
-        hooked.extend(acting_filters(text)?);
-        listed.extend(text.lines().filter_map(listed_hook));
-        Ok(())
-    })?;
+    let mut filters = Filters::default();
+    dumps.each(&["tc-filters.txt"], |text| filters.read(text))?;
+    let mut hooked = BTreeSet::from_iter(filters.acting.iter().cloned());
     dumps.each(&["qdisc.txt"], |text| {
-        hooked.extend(acting_qdiscs(text, &listed)?);
+        hooked.extend(acting_qdiscs(text, &filters)?);
         Ok(())
     })?;
     dumps.each(&["bpf.txt"], |text| {
@@ -121,75 +87,6 @@ impl IpLinks {
         };
         device.add_unmodelled(id, Match::ANY, hook, why);
     }
-}
-
-/// From `tc qdisc`. A hook that exists only to hold filters is taken to have some, unless they are `listed`.
-fn acting_qdiscs(
-    text: &str,
-    listed: &BTreeSet<(Name, Name)>,
-) -> anyhow::Result<Vec<(Name, Stage)>> {
-    let mut acting = Vec::new();
-    for line in text.lines().filter(|it| !it.trim().is_empty() && !it.starts_with([' ', '\t'])) {
-        let words = Vec::from_iter(line.split_whitespace());
-        let ["qdisc", kind, handle, "dev", name, ref settings @ ..] = words[..] else {
-            anyhow::bail!("{line:?} is not a qdisc; run `tc qdisc` again");
-        };
-        let is_lossy = settings.iter().any(|it| matches!(*it, "loss" | "corrupt"))
-            || settings.windows(2).any(|it| matches!(it, ["limit", "0" | "0p" | "0b"]))
-            || kind == "tbf" && settings.windows(2).any(drops_full_packets);
-        let lacks = |hook: &str| !listed.contains(&(name.into(), hook.into()));
-        let is_listed_as_root = settings.first() == Some(&"root") && !lacks(ROOT);
-        let acts_on_leaving = match kind {
-            "ingress" => false,
-            "clsact" => lacks("egress"),
-            _ if is_lossy || !MERE_QUEUES.contains(&kind) => true,
-            _ => SORTERS.contains(&kind) && handle != "0:" && lacks(handle) && !is_listed_as_root,
-        };
-        let acts_on_arrival = matches!(kind, "ingress" | "clsact") && lacks("ingress");
-        acting.extend(acts_on_arrival.then(|| (name.into(), Stage::In)));
-        acting.extend(acts_on_leaving.then(|| (name.into(), Stage::Out)));
-    }
-    Ok(acting)
-}
-
-/// A bucket never lets a packet through that is larger than itself.
-fn drops_full_packets(setting: &[&str]) -> bool {
-    let bytes = setting[1].split_once('b').and_then(|it| it.0.parse::<u32>().ok());
-    setting[0] == "burst" && bytes.is_some_and(|it| it < 1500)
-}
-
-/// Each listing of `tc filter show` follows a line with its arguments, such as `dev eth1 ingress`. This
-/// gives the interface, and `ingress`, `egress` or a handle.
-fn listed_hook(line: &str) -> Option<(Name, Name)> {
-    let ["dev", name, ref hook @ ..] = Vec::from_iter(line.split_whitespace())[..] else {
-        return None;
-    };
-    let hook = match hook {
-        [] => ROOT,
-        ["parent", "ffff:" | "ffff:fff2", ..] => "ingress",
-        ["parent", "ffff:fff3", ..] => "egress",
-        ["parent", handle, ..] => {
-            handle.strip_suffix('0').filter(|it| it.ends_with(':')).unwrap_or(handle)
-        }
-        [other, ..] => other,
-    };
-    Some((name.into(), hook.into()))
-}
-
-fn acting_filters(text: &str) -> anyhow::Result<Vec<(Name, Stage)>> {
-    let (mut acting, mut place) = (Vec::new(), None);
-    for line in text.lines().filter(|it| !it.trim().is_empty()) {
-        match listed_hook(line) {
-            Some((name, hook)) if hook == "ingress" => place = Some((name, Stage::In)),
-            Some((name, _)) => place = Some((name, Stage::Out)),
-            _ if place.is_none() => {
-                anyhow::bail!("it must begin with a line like `dev eth1 ingress`")
-            }
-            _ if line.contains("action") || line.contains("police") => acting.extend(place.clone()),
-            _ => {}
-        }
-    }
-    Ok(acting)
 }
 
 /// Each listing of `ethtool -n` follows a line such as `dev eth1`.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hopcheck_model::{Interface as Declared, InterfaceAddress, Name, Network, Port, Prefix, Role};
 use hopcheck_model::{Switch, SwitchId, TunnelEnd};
@@ -14,7 +14,7 @@ use super::DECAP_LINK;
 use super::outer_headers::OuterHeaders;
 use crate::cabling;
 use crate::device::{Arp, DEFAULT_VRF, Declarations, Device, InterfaceKind, TO, Tunnel};
-use crate::device::{host, is_link_local, mac_in, octets};
+use crate::device::{host, is_host, is_link_local, mac_in, octets};
 
 /// The other end of a link.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -26,7 +26,7 @@ pub(crate) struct LinkPeer {
     pub askers: Vec<IpAddr>,
     /// Those of all its device's interfaces.
     pub all_addresses: BTreeSet<IpAddr>,
-    /// Those of them for which it answers no ARP.
+    /// Those that it lists and doesn't answer for there.
     pub unanswered: BTreeSet<IpAddr>,
     pub arp: Arp,
     pub may_drop_discovery: bool,
@@ -46,7 +46,7 @@ const ARP_LIMITS: [(Arp, &str); 3] = [
 const DROPS_DISCOVERY: &str = " (may drop neighbour discovery)";
 const USED_WITHOUT_CARRIER: &str = " (used with no carrier)";
 /// A tunnel's interface is declared again for each link-layer address that it takes frames for, as in
-/// `vx (at 02:00:00:00:00:01)`. So is a port whose link-local address was made from another.
+/// `vx (at 02:00:00:00:00:01)`. So is a port, unless its link-local address tells them.
 const AT: &str = " (at ";
 /// One in a bridge is declared as `vx (in br)` too. It then also takes those of the bridge, which are
 /// declared once for all its members, as in `br (takes 02:00:00:00:00:01)`.
@@ -54,8 +54,12 @@ const IN: &str = " (in ";
 const TAKES: &str = " (takes ";
 /// For a port that sends ARP requests from others than all its addresses. `none` stands for no address.
 const ASKS_FROM: &str = " (asks from ";
-/// After an address for which its switch answers no ARP.
-const UNANSWERED: &str = " (has no local route)";
+/// After an address that its switch lists and doesn't answer for.
+const UNANSWERED: &str = " (is not answered for)";
+/// As earlier releases stored it.
+const EARLIER_UNANSWERED: &str = " (has no local route)";
+/// With a prefix that holds all the destinations which ECMP sends by the port or another way.
+const SHARES: &str = " (shares ";
 
 /// A tunnel's end, as a sender sees it.
 pub(super) struct FarEnd {
@@ -105,6 +109,18 @@ pub struct Directory {
     /// Whether there are several devices, whose dumps may not show all their links.
     pub(super) may_lack_links: bool,
     pub(super) lacks_link_local_addresses: bool,
+    /// Few routers need these.
+    answerers: OnceLock<Answerers>,
+}
+
+/// Who may answer on the shared segments, beside the ports that have an address.
+#[derive(Default)]
+pub(super) struct Answerers {
+    /// By a port's link-layer address, its subnets.
+    pub subnets: BTreeMap<Vec<u8>, Vec<Prefix>>,
+    /// A switch has each on one interface, and answers ARP for it on another, in whose subnet it lies.
+    pub elsewhere: BTreeSet<IpAddr>,
+    pub unusable: BTreeSet<IpAddr>,
 }
 
 /// What lowering must know beyond the device itself.
@@ -120,6 +136,16 @@ pub struct Surroundings {
 
 fn addresses(interfaces: &[Declared]) -> impl Iterator<Item = IpAddr> {
     interfaces.iter().flat_map(|it| &it.addresses).map(|it| it.ip)
+}
+
+fn unanswered(all: &[Declared]) -> impl Iterator<Item = IpAddr> {
+    all.iter().filter_map(|it| {
+        it.name.strip_suffix(UNANSWERED).or(it.name.strip_suffix(EARLIER_UNANSWERED))?.parse().ok()
+    })
+}
+
+fn has_remark(all: &[Declared], port: &str, mark: &str) -> bool {
+    all.iter().any(|it| it.name.strip_prefix(port) == Some(mark))
 }
 
 /// The addresses from which a port may send ARP requests.
@@ -181,17 +207,65 @@ impl Directory {
         self.declarations.get(switch).map_or(&[], |it| it)
     }
 
+    pub(super) fn shares(&self, switch: &str, port: &str) -> impl Iterator<Item = Prefix> {
+        let own = remarks(self.interfaces(switch), SHARES).filter(move |it| it.0 == port);
+        own.filter_map(|it| it.1.parse().ok())
+    }
+
+    pub(super) fn answerers(&self) -> &Answerers {
+        self.answerers.get_or_init(|| {
+            let mut found = Answerers::default();
+            for all in self.declarations.values() {
+                found.unusable.extend(unanswered(all).filter(|&it| !is_link_local(it)));
+                let mut declared = link_addresses(all, AT);
+                let is_apart = |own: &Declared, it: &InterfaceAddress| {
+                    it.ip.is_ipv4() && (own.role == Role::Other || is_host(it.subnet()))
+                };
+                let apart = all.iter().flat_map(|own| {
+                    own.addresses
+                        .iter()
+                        .filter(move |it| is_apart(own, it))
+                        .map(|it| (&own.vrf, it.ip))
+                });
+                let apart = Vec::from_iter(apart);
+                for port in all.iter().filter(|it| !matches!(it.role, Role::Other | Role::Vxlan)) {
+                    let own = || port.addresses.iter();
+                    let subnets = || own().filter(|it| !is_link_local(it.ip)).map(|it| it.subnet());
+                    let made = || own().filter_map(|it| mac_in(it.ip)).collect();
+                    for mac in declared.remove(&*port.name).map_or_else(made, Arc::unwrap_or_clone)
+                    {
+                        found.subnets.entry(mac).or_default().extend(subnets());
+                    }
+                    let answers_for = |&&(vrf, ip): &&(&Name, IpAddr)| {
+                        *vrf == port.vrf
+                            && subnets().any(|it| it.covers(host(ip)))
+                            && own().all(|it| it.ip != ip)
+                            && !ARP_LIMITS.iter().any(|it| {
+                                it.0 != Arp::ByRouteBack && has_remark(all, &port.name, it.1)
+                            })
+                    };
+                    found.elsewhere.extend(apart.iter().filter(answers_for).map(|it| it.1));
+                }
+            }
+            found
+        })
+    }
+
     fn peer(&self, switch: &str, port: &str) -> LinkPeer {
         let (all, whole) = (self.interfaces(switch), port.split_once(TO).map_or(port, |it| it.0));
         let interface = all.iter().find(|it| it.name == whole);
-        let has = |mark| all.iter().any(|it| it.name.strip_prefix(whole) == Some(mark));
+        let has = |mark| has_remark(all, whole, mark);
         let own = || addresses(interface.map_or(&[], std::slice::from_ref));
         let made = || own().filter_map(mac_in).collect();
-        let unanswered = all.iter().filter_map(|it| it.name.strip_suffix(UNANSWERED)?.parse().ok());
+        let [near, far] = [true, false].map(|is_near| {
+            let own =
+                all.iter().filter(|it| interface.is_none_or(|own| own.vrf == it.vrf) == is_near);
+            BTreeSet::from_iter(own.flat_map(|it| &it.addresses).map(|it| it.ip))
+        });
         let macs = link_addresses(all, AT).remove(whole).map(Arc::unwrap_or_clone);
         LinkPeer {
             askers: askers(all, whole),
-            unanswered: unanswered.collect(),
+            unanswered: unanswered(all).chain(&far - &near).collect(),
             may_drop_discovery: has(DROPS_DISCOVERY),
             is_used_without_carrier: has(USED_WITHOUT_CARRIER),
             macs: macs.unwrap_or_else(made),
@@ -312,14 +386,17 @@ impl Device {
         all.extend(
             self.unanswered.iter().map(|it| remark(format!("{it}{UNANSWERED}"), DEFAULT_VRF)),
         );
+        let shares = self.shares(switch).into_iter();
+        all.extend(
+            shares.map(|((port, _), dst)| remark(format!("{port}{SHARES}{dst})"), DEFAULT_VRF)),
+        );
         let arp_sources = self.arp_sources();
         for (name, port) in self.ports().filter(|(_, it)| it.part_of.is_none()) {
-            let made = || port.addresses.iter().filter_map(|it| mac_in(it.ip));
-            all.extend(
-                port.mac()
-                    .filter(|mac| made().any(|it| it != *mac))
-                    .map(|it| with_mac(name, AT, &it)),
-            );
+            let made = BTreeSet::from_iter(port.addresses.iter().filter_map(|it| mac_in(it.ip)));
+            let macs = self.answering_macs(name);
+            if macs != made && (self.is_linux || !made.is_empty()) {
+                all.extend(macs.iter().map(|it| with_mac(name, AT, it)));
+            }
             let askers = arp_sources(name);
             if BTreeSet::from_iter(&askers) != port.ipv4_addresses().map(|it| &it.ip).collect() {
                 let asks = |it: &str| remark(format!("{name}{ASKS_FROM}{it})"), port.vrf());

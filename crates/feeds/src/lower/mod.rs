@@ -14,6 +14,7 @@ mod directory;
 mod emit;
 mod fib;
 mod filters;
+mod gateways;
 mod lookup;
 mod nat;
 mod next_hops;
@@ -21,6 +22,7 @@ mod outer_headers;
 mod ports;
 mod premises;
 mod tunnel_exits;
+mod two_way;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -70,7 +72,9 @@ impl Device {
         for rule in self.unmodelled.iter().chain(doubts.map(|it| &it.1)) {
             add_unmodelled(&mut tables, self.with_parts(rule.clone()));
         }
-        for rule in arp::doubts(self, &fibs, around) {
+        for rule in
+            arp::doubts(self, &fibs, around).into_iter().chain(two_way::doubts(self, around))
+        {
             add_unmodelled(&mut tables, rule);
         }
         let daemon_hops = arp::doubt_tunnels(self, around, &mut tables);

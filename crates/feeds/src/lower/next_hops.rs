@@ -10,6 +10,7 @@ use hopcheck_model::{
 use super::bridges::DamagedBridges;
 use super::directory::FarEnd;
 use super::fib::{Exits, FibEntry, RouteEffect};
+use super::gateways::NoNeighbours;
 use super::{LinkPeer, Surroundings};
 use crate::device::{
     Arp, DEFAULT_VRF, Device, DeviceRoute, Interface, InterfaceKind, NextHop, Resolution,
@@ -31,6 +32,7 @@ pub(super) struct NextHops<'a> {
     /// The ports that stand for neighbours on a shared segment, each after its interface.
     parts: BTreeSet<(&'a Name, &'a Name)>,
     damaged_bridges: DamagedBridges<'a>,
+    no_neighbours: NoNeighbours,
 }
 
 pub(super) fn has_data_ports(device: &Device, vrf: &Name) -> bool {
@@ -59,11 +61,11 @@ impl LinkPeer {
     /// Whether its settings may keep it from answering this interface for an address that it has.
     fn may_ignore(&self, asker: &Interface, address: IpAddr) -> bool {
         let is_near = || asker.addresses.iter().any(|it| it.subnet.covers(host(address)));
-        address.is_ipv4()
-            && address != UNNUMBERED
-            && (self.unanswered.contains(&address)
-                || self.arp >= Arp::ForItsOwn && !self.addresses.contains(&address)
-                || self.arp >= Arp::ByRouteBack && !is_near())
+        self.unanswered.contains(&address)
+            || address.is_ipv4()
+                && address != UNNUMBERED
+                && (self.arp >= Arp::ForItsOwn && !self.addresses.contains(&address)
+                    || self.arp >= Arp::ByRouteBack && !is_near())
     }
 
     /// True too if its dumps may have left out the addresses of that sort.
@@ -89,7 +91,8 @@ impl<'a> NextHops<'a> {
         let parts =
             device.interfaces.iter().filter_map(|(name, it)| Some((it.part_of.as_ref()?, name)));
         let damaged_bridges = DamagedBridges::of(device);
-        NextHops { device, around, vrf, has_data_ports, parts: parts.collect(), damaged_bridges }
+        let (parts, no_neighbours) = (parts.collect(), NoNeighbours::of(device, vrf));
+        NextHops { device, around, vrf, has_data_ports, parts, damaged_bridges, no_neighbours }
     }
 
     pub fn entry(&self, route: &DeviceRoute) -> FibEntry {
@@ -366,10 +369,20 @@ impl<'a> NextHops<'a> {
                     "its gateway, {gateway}, has a static entry that may be wrong"
                 ));
             }
-            None if link.zip(live).is_some_and(|(it, own)| it.1.may_ignore(own, gateway)) => {
+            None if let Some(mac) = live.and_then(|it| it.learnt.get(&gateway))
+                && self.around.is_misled(interface, gateway, mac) =>
+            {
                 return Err(format!(
-                    "the neighbour on {interface} may not answer ARP for {gateway}"
+                    "its gateway, {gateway}, has an entry with another's MAC address"
                 ));
+            }
+            None if live.is_some() && self.is_disputed(interface, gateway, link.map(|it| it.0)) => {
+                return Err(format!(
+                    "the dumps disagree on who answers for its gateway, {gateway}"
+                ));
+            }
+            None if link.zip(live).is_some_and(|(it, own)| it.1.may_ignore(own, gateway)) => {
+                return Err(format!("the neighbour on {interface} may not answer for {gateway}"));
             }
             _ => {}
         }
@@ -398,6 +411,14 @@ impl<'a> NextHops<'a> {
         } else {
             Err(format!("its next hop on {interface} is in the network, but no link leads there"))
         }
+    }
+
+    /// `link` is the port that leads to the switch which has the gateway's address.
+    fn is_disputed(&self, interface: &Name, gateway: IpAddr, link: Option<&Name>) -> bool {
+        let answerers = || self.around.directory.answerers();
+        self.no_neighbours.has(gateway)
+            || link != Some(interface) && answerers().elsewhere.contains(&gateway)
+            || link.is_none() && answerers().unusable.contains(&gateway)
     }
 
     /// A packet takes the VRF of the interface that it arrives on, so the sender changes it.

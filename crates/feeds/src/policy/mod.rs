@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use hopcheck_model::{Action, Family, Fields, Name, Prefix};
 
-pub use case::{Case, Condition, Test, both};
+pub use case::{Case, Condition, Ports, Test, both};
 pub use walk::{ChainExit, Packet, Walk, Walked};
 
 /// The arrival port of the packets that a device sends itself.

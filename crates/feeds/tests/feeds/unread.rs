@@ -101,6 +101,7 @@ fn an_ipv6_next_hop_must_be_on_the_neighbours_own_port() {
 fn a_hook_whose_filters_are_not_listed_may_have_any() {
     let (from_lan, to_lan) = ("lan 10.2.0.7", "wan 10.1.0.7");
     let (clsact, prio) = ("clsact ffff: dev lan parent ffff:fff1", "prio 1: dev lan root bands 3");
+    let htb = "htb 1: dev lan root r2q 10 default 0 direct_packets_stat 0 direct_qlen 1000";
     for (qdisc, filters, wanted) in [
         (clsact, "dev lan ingress", &[to_lan][..]),
         (clsact, "dev wan ingress\ndev lan egress", &[from_lan]),
@@ -114,6 +115,17 @@ fn a_hook_whose_filters_are_not_listed_may_have_any() {
         (prio, "dev lan root", &[to_lan]),
         (prio, "dev lan parent 1:", &[]),
         (prio, "dev lan", &[]),
+        ("fq_codel 1: dev lan root limit 10240p", "dev wan", &[to_lan]),
+        ("fq_codel 0: dev lan root limit 10240p", "dev wan", &[to_lan]),
+        ("fq_codel 0: dev lan root limit 10240p memory_limit 32Mb", "dev lan", &[]),
+        ("fq_codel 0: dev lan parent :1 limit 10240p", "dev wan", &[]),
+        ("fq_codel 0: dev lan parent :1 limit 10240p memory_limit 1b", "dev wan", &[to_lan]),
+        ("cake 1: dev lan root bandwidth unlimited diffserv3", "dev lan", &[]),
+        ("cake 1: dev lan root bandwidth 8bit diffserv3", "dev lan", &[to_lan]),
+        ("netem 1: dev lan root limit 1000 delay 10s", "", &[to_lan]),
+        ("netem 1: dev lan root limit 1000 slot 9s 9s", "", &[to_lan]),
+        (htb, "dev lan parent 1:\nfilter pref 1 u32 *flowid 1:7", &[to_lan]),
+        (htb, "dev lan parent 1:\nfilter pref 1 u32 *flowid 1:7\ndev lan parent 1:7", &[]),
     ] {
         let dumps = [("r/qdisc.txt", &*format!("qdisc {qdisc}")), ("r/tc-filters.txt", filters)];
         assert_eq!(doubted(&dumps), wanted, "{dumps:?}");

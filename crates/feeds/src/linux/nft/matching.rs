@@ -22,6 +22,7 @@ enum LeftOperand {
     Family,
     State,
     Variable(Name),
+    TcpFlags,
     /// What it is in the first packet of a flow.
     Constant(u128),
 }
@@ -69,7 +70,7 @@ fn field(left: &Value) -> Option<(LeftOperand, Type)> {
         ("payload", "dscp", Some(_)) => (LeftOperand::Number(Number::Dscp), Type::Dscp),
         ("payload", "sport", _) if has_ports => (LeftOperand::Number(Number::Sport), Type::Number),
         ("payload", "dport", _) if has_ports => (LeftOperand::Number(Number::Dport), Type::Number),
-        ("payload", "flags", _) if protocol == "tcp" => (LeftOperand::Constant(2), Type::TcpFlags),
+        ("payload", "flags", _) if protocol == "tcp" => (LeftOperand::TcpFlags, Type::TcpFlags),
         ("payload", "type", _) if protocol == "ether" => (LeftOperand::Family, Type::Ether),
         ("meta", "protocol", _) => (LeftOperand::Family, Type::Ether),
         ("meta", "nfproto", _) => (LeftOperand::Family, Type::Family),
@@ -180,6 +181,12 @@ fn by_number(
     Some(match field {
         LeftOperand::Number(number) => number.cases(mask, &ranges),
         LeftOperand::Constant(value) => Vec::from_iter(passes(value).then(Case::default)),
+        LeftOperand::TcpFlags => {
+            const SYN: u128 = 0x02;
+            const ACK: u128 = 0x10;
+            let flags = if matches!(reading, PacketSort::OneWay { .. }) { ACK } else { SYN };
+            Vec::from_iter(passes(flags).then(Case::default))
+        }
         LeftOperand::Family => Family::ALL
             .into_iter()
             .filter(|&it| passes(kind.of_family(it)))

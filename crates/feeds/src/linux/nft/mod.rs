@@ -11,6 +11,7 @@ mod nat;
 mod output;
 mod sets;
 mod statements;
+mod two_way;
 mod unasked;
 mod values;
 
@@ -23,6 +24,8 @@ use serde_json::Value;
 pub(super) use self::bytecode::restore_conditions;
 use self::discovery::Message;
 pub(super) use self::discovery::{discovery_headers, marking_discovery};
+pub(super) use self::two_way::is_stateful;
+pub(crate) use self::two_way::{TwoWayRule, two_way_rules};
 use crate::device::{Device, host};
 use crate::files;
 use crate::policy::{self, Case, ChainRule, Hooks, OWN, Policy, RuleStep, Test, both};
@@ -80,6 +83,10 @@ enum PacketSort {
     Routed,
     /// Those that follow it, in this `ct state`.
     Later(u128),
+    /// TCP's later ones, where the router hasn't seen the other direction. It tracks them as new, or finds them invalid.
+    OneWay {
+        is_tracked: bool,
+    },
     /// The first of a flow from the router itself, on the `output` hook.
     Own,
     Discovery(Message),
@@ -92,7 +99,7 @@ impl PacketSort {
         match self {
             PacketSort::Discovery(message) => Some(message),
             PacketSort::Bridged(message) => message,
-            PacketSort::Routed | PacketSort::Later(_) | PacketSort::Own => None,
+            _ => None,
         }
     }
 }
@@ -175,7 +182,8 @@ fn in_order(bases: &[BaseChain], reading: PacketSort, reverses_ties: bool) -> Ho
         family: None,
         rule: track.clone(),
     };
-    let mut bases = Vec::from_iter(bases.iter().chain([&conntrack]));
+    let is_tracked = !matches!(reading, PacketSort::OneWay { is_tracked: false });
+    let mut bases = Vec::from_iter(bases.iter().chain(is_tracked.then_some(&conntrack)));
     if reverses_ties {
         bases.reverse();
     }
@@ -410,7 +418,10 @@ impl<'a> Ruleset<'a> {
         };
         match hook {
             Hook::Input | Hook::Output
-                if matches!(self.reading, PacketSort::Routed | PacketSort::Later(_)) =>
+                if matches!(
+                    self.reading,
+                    PacketSort::Routed | PacketSort::Later(_) | PacketSort::OneWay { .. }
+                ) =>
             {
                 return self.tunnelled(hook);
             }

@@ -9,17 +9,17 @@ use serde_json::Value;
 use super::discovery::Message;
 use super::{CT_MARK, CT_STATE, CT_STATUS, MARK, PacketSort, Ruleset, in_order};
 use crate::device::{Device, is_host};
-use crate::policy::{Case, ChainExit, ChainRule, Condition, Packet, Walk};
+use crate::policy::{Case, ChainExit, ChainRule, Condition, Packet, Walk, Walked};
 use crate::special_addresses::is_forwarded;
 
 /// The bits of `ct state`.
-const ESTABLISHED: u128 = 2;
+pub(super) const ESTABLISHED: u128 = 2;
 const RELATED: u128 = 4;
 
 /// Some packets that a rule may stop.
-struct Dropped {
-    rule: Name,
-    packets: Condition,
+pub(super) struct Dropped {
+    pub rule: Name,
+    pub packets: Condition,
 }
 
 /// The chains of one reading, in the order in which they act.
@@ -50,12 +50,17 @@ impl Chains {
         names_any
     }
 
-    /// Leaves out those whose packets an earlier rule has surely dealt with.
-    fn drops(&self, packets: &Condition, departure: &Name) -> Vec<Dropped> {
+    /// `None` if the chains are too large.
+    pub fn walk(&self, packets: &Condition, departure: &Name) -> Option<Walked> {
         let read = &BTreeSet::from([MARK, CT_MARK, CT_STATE, CT_STATUS]);
         let (departure, cases_tried) = (Some((departure, &[][..])), &Default::default());
         let walk = Walk { chains: &self.called, read, departure, cases_tried };
-        let Ok(walked) = walk.run(&self.rules, packets, &Packet::default()) else {
+        walk.run(&self.rules, packets, &Packet::default()).ok()
+    }
+
+    /// Leaves out those whose packets an earlier rule has surely dealt with.
+    pub fn drops(&self, packets: &Condition, departure: &Name) -> Vec<Dropped> {
+        let Some(walked) = self.walk(packets, departure) else {
             return vec![Dropped { rule: "the firewall".into(), packets: packets.clone() }];
         };
         let (mut drops, mut passed) = (Vec::new(), Vec::<Condition>::new());

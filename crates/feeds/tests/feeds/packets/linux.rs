@@ -172,7 +172,7 @@ fn with_subtle_rules(draw: &mut Draw, router: usize) -> Vec<String> {
     lines
 }
 
-fn dump(namespace: &Namespace, router: &str, as_text: bool) -> Vec<(String, String)> {
+pub fn dump(namespace: &Namespace, router: &str, as_text: bool) -> Vec<(String, String)> {
     let json = [
         ("route4.json", "ip -j -4 route show table all"),
         ("route6.json", "ip -j -6 route show table all"),

@@ -5,6 +5,7 @@
 
 mod edits;
 mod iptables;
+mod knobs;
 mod linux;
 pub mod namespace;
 mod nftables;
