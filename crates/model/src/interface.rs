@@ -96,6 +96,28 @@ fn default_vrf() -> Name {
     Name::new_static("default")
 }
 
+impl Interface {
+    /// Whether the router that has it may drop, as forged, whatever arrives in this VRF from these sources.
+    /// The model has no such check.
+    pub fn takes_for_forged(&self, vrf: Option<&str>, src: Prefix) -> bool {
+        let no_hosts = [
+            (Family::V4, 127 << 120, 8),
+            (Family::V4, 224 << 120, 4),
+            (Family::V4, u128::MAX << 96, 32),
+            (Family::V6, 1, 128),
+            (Family::V6, 0xfe80 << 112, 10),
+            (Family::V6, 0xff << 120, 8),
+        ];
+        let is_own = |own: &InterfaceAddress| {
+            let (family, bits) = Family::split(own.ip);
+            let broadcast = (family == Family::V4 && own.length < 31).then(|| own.subnet().last());
+            [bits].into_iter().chain(broadcast).any(|it| Prefix::host(family, it) == src)
+        };
+        no_hosts.iter().any(|&(family, bits, length)| Prefix::new(family, bits, length).covers(src))
+            || vrf.is_none_or(|it| self.vrf == it) && self.addresses.iter().any(is_own)
+    }
+}
+
 impl InterfaceAddress {
     pub fn subnet(self) -> Prefix {
         let (family, bits) = Family::split(self.ip);

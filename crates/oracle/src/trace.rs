@@ -32,7 +32,7 @@ struct States {
     came_by: Vec<Option<Choice>>,
     looked_up: Vec<Key>,
     unmodelled: BTreeSet<String>,
-    /// The switches that it comes to from outside with their own address as its source.
+    /// The switches that it comes to from outside and that may take its source for forged.
     forged_at: BTreeSet<Name>,
     shut_peers: Vec<Name>,
     too_complex: bool,
@@ -72,7 +72,7 @@ impl Oracle {
         }
         let paths = ways.iter().map(|way| states.path(way)).collect();
         let forged = states.forged_at.iter().map(|switch| {
-            format!("{switch}: its own address (a router may drop a packet that arrives with that source)")
+            format!("{switch}: its check of sources (a router may drop a packet from its own address, or one that no host can have)")
         });
         let unmodelled = Vec::from_iter(states.unmodelled.into_iter().chain(forged));
         let header = header.named(self.network());
@@ -161,7 +161,7 @@ impl States {
             states
                 .unmodelled
                 .extend(met.map(|it| format!("{}: {} ({})", hop.switch, it.id, it.why)));
-            if state.arrival.port().is_some() && has_source_of(cut, state.switch, &outer) {
+            if state.arrival.port().is_some() && takes_for_forged(cut, state.switch, &outer) {
                 states.forged_at.insert(hop.switch.clone());
             }
             let mut steps = Vec::new();
@@ -264,11 +264,9 @@ impl States {
     }
 }
 
-/// Whether a switch has declared the packet's source as its own address, in the packet's VRF.
-fn has_source_of(cut: &Cut, switch: SwitchId, header: &Header) -> bool {
-    let (vrf, src) = (cut.network.vrf_name(header.vrf), header.family.address(header.src));
-    let mut interfaces = cut.table(switch).interfaces.iter();
-    interfaces.any(|it| it.vrf == *vrf && it.addresses.iter().any(|it| it.ip == src))
+fn takes_for_forged(cut: &Cut, switch: SwitchId, header: &Header) -> bool {
+    let (vrf, src) = (cut.network.vrf_name(header.vrf), Prefix::host(header.family, header.src));
+    cut.table(switch).interfaces.iter().any(|it| it.takes_for_forged(Some(vrf), src))
 }
 
 fn is_among(port: Option<&str>, ports: &Option<PortSet>) -> bool {

@@ -55,6 +55,11 @@ pub enum HeaderField {
     IsIpv4,
     IsIpv6,
     EtherType,
+    /// These four are modelled only where they pick no routed packet, as in the usual traps.
+    Ttl,
+    Icmpv6Type,
+    DstMac,
+    Arp,
     InPort,
     OutPort,
 }

@@ -23,7 +23,7 @@ use hopcheck_model::Family;
 pub use self::configuration::Configuration;
 pub(crate) use self::interfaces::{IpLink, IpLinks};
 use self::netconf::add_netconf;
-pub(crate) use self::nft::{TwoWayRule, two_way_rules};
+pub(crate) use self::nft::{Direction, TwoWayRule, two_way_rules};
 use self::routes::add_route;
 pub(crate) use self::routes::tunnel_or_forward;
 pub use self::routes::{IpNextHop, IpRoute};

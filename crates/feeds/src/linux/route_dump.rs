@@ -12,6 +12,7 @@ use serde_json::value::RawValue;
 use super::routes::{IpNextHop, IpRoute};
 use crate::device::gateway;
 use crate::files;
+use crate::special_addresses::is_forwarded;
 
 const TYPES: [&str; 12] = [
     "unicast",
@@ -195,9 +196,11 @@ impl RouteFields {
 
     /// `table all` also lists MPLS labels and multicast flows, and old kernels list their cache.
     fn is_no_ip_route(&self) -> bool {
+        let dst = self.own().find(|it| it.0 == "dst").map(|it| text(it.1)).unwrap_or_default();
+        let is_for_unicast = dst == "default" || dst.parse().is_ok_and(is_forwarded);
         self.own().any(|(key, value)| match key {
             "dst" => text(value).parse::<u32>().is_ok() || text(value).starts_with('('),
-            "type" => value == "multicast",
+            "type" => value == "multicast" && !is_for_unicast,
             "expires" => text(value).starts_with('-'),
             key => key == "cache",
         })

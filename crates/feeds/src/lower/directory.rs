@@ -393,10 +393,15 @@ impl Device {
         let arp_sources = self.arp_sources();
         for (name, port) in self.ports().filter(|(_, it)| it.part_of.is_none()) {
             let made = BTreeSet::from_iter(port.addresses.iter().filter_map(|it| mac_in(it.ip)));
-            let macs = self.answering_macs(name);
-            if macs != made && (self.is_linux || !made.is_empty()) {
-                all.extend(macs.iter().map(|it| with_mac(name, AT, it)));
-            }
+            let is_link = matches!(switch.ports.get(name), Some(Port::Link { .. }));
+            let may_be_a_gateway = self.is_linux
+                && (is_link || port.addresses.iter().any(|it| !is_link_local(it.ip)))
+                && !self.is_over_a_tunnel(name);
+            let macs = match may_be_a_gateway {
+                true => self.answering_macs(name),
+                false => port.mac().into_iter().filter(|_| !made.is_empty()).collect(),
+            };
+            all.extend(macs.iter().filter(|_| macs != made).map(|it| with_mac(name, AT, it)));
             let askers = arp_sources(name);
             if BTreeSet::from_iter(&askers) != port.ipv4_addresses().map(|it| &it.ip).collect() {
                 let asks = |it: &str| remark(format!("{name}{ASKS_FROM}{it})"), port.vrf());
@@ -405,7 +410,6 @@ impl Device {
             }
             let drops = || remark(format!("{name}{DROPS_DISCOVERY}"), port.vrf());
             all.extend(port.may_drop_discovery.then(drops));
-            let is_link = matches!(switch.ports.get(name), Some(Port::Link { .. }));
             let used = || remark(format!("{name}{USED_WITHOUT_CARRIER}"), port.vrf());
             all.extend((is_link && self.uses_without_carrier(name)).then(used));
             let limit = ARP_LIMITS.iter().find(|it| it.0 == port.arp);

@@ -58,7 +58,7 @@ impl Device {
         let is_bond = own.is_bridge == Some(false);
         let all = self.interfaces.iter().filter(|(other, it)| {
             [name, base].contains(other)
-                || !it.is_down && it.shares_parent && it.parent.as_ref() == Some(base)
+                || !it.is_down && it.shares_parent && it.parent.as_ref() == Some(name)
                 || is_bond && it.master.as_ref() == Some(name)
         });
         all.filter(|_| own.mac().is_some()).filter_map(|it| it.1.mac()).collect()

@@ -11,12 +11,10 @@ use hopcheck_model::{
 
 use super::Surroundings;
 use crate::device::{Device, NextHop, RouteTarget, around, is_dead, whole_port};
-use crate::linux::{IpRoute, TwoWayRule, two_way_rules};
+use crate::linux::{Direction, IpNextHop, IpRoute, TwoWayRule, two_way_rules};
 
 const WHY: &str =
     "it needs both directions of a flow, and a neighbour's ECMP may send one round this router";
-/// How many switches with no other way are looked past, for one that has a choice.
-const FARTHEST: usize = 4;
 /// Past this many for a port, all its shared traffic is in doubt.
 const MOST_MATCHES: usize = 32;
 
@@ -51,70 +49,95 @@ impl Surroundings {
     /// Whether the switch has declared all that this route of its own shares.
     pub fn declares_shares_of(&self, route: &IpRoute) -> bool {
         let used = route.hops.iter().filter(|it| !it.is_dead && !it.lacks_carrier);
-        let hop = |it: &crate::linux::IpNextHop| {
-            Some(NextHop { interface: it.dev.clone()?, gateway: it.gateway })
-        };
+        let hop =
+            |it: &IpNextHop| Some(NextHop { interface: it.dev.clone()?, gateway: it.gateway });
         let (hops, switch) =
             (Vec::from_iter(used.filter_map(hop)), self.network.switch(self.switch));
         sharing(&hops, switch)
             .all(|port| self.directory.shares(&switch.name, port).any(|it| it.covers(route.dst)))
     }
 
-    /// The destinations whose packets may come by this link or go another way.
-    fn shared_towards(&self, (switch, port): (SwitchId, &Name), left: usize) -> BTreeSet<Prefix> {
-        let Some(Port::Link { peer, peer_port }) = self.network.switch(switch).ports.get(port)
-        else {
-            return BTreeSet::new();
-        };
-        let far = self.network.switch(*peer);
-        let mut all = BTreeSet::from_iter(self.directory.shares(&far.name, &whole_port(peer_port)));
-        let onward = Vec::from_iter(far.ports.iter().filter_map(|(name, it)| match *it {
-            Port::Link { peer, .. } if peer != switch => Some((name, peer)),
-            _ => None,
-        }));
-        if left > 0 && onward.iter().all(|it| it.1 == onward[0].1) {
-            let beyond = onward.iter().filter(|it| it.1 != self.switch);
-            all.extend(beyond.flat_map(|it| self.shared_towards((*peer, it.0), left - 1)));
+    fn far_end(&self, switch: SwitchId, port: &str) -> Option<(SwitchId, &Name)> {
+        match self.network.switch(switch).ports.get(port)? {
+            Port::Link { peer, peer_port } => Some((*peer, peer_port)),
+            Port::Edge => None,
         }
-        all
+    }
+
+    fn shares_of(&self, (switch, port): (SwitchId, &Name)) -> Vec<Prefix> {
+        self.directory.shares(self.network.switch_name(switch), &whole_port(port)).collect()
+    }
+
+    /// The destinations whose packets may come by this link or go another way. The choice is the neighbour's or,
+    /// if that only joins this router to one other switch, that switch's.
+    fn shared_towards(&self, port: &Name) -> BTreeSet<Prefix> {
+        let links = |switch| {
+            let ports = self.network.switch(switch).ports.keys();
+            ports.filter_map(move |it| self.far_end(switch, it))
+        };
+        let Some(end @ (neighbour, _)) = self.far_end(self.switch, port) else { return [].into() };
+        let beyond = Vec::from_iter(links(neighbour).filter(|it| it.0 != self.switch));
+        let neighbours = BTreeSet::from_iter(links(self.switch).map(|it| it.0));
+        // Where all its ways lead to this router's neighbours, they meet again here.
+        let has_a_way_round = |&&(switch, _): &&(SwitchId, &Name)| {
+            self.network.switch(switch).ports.keys().any(|port| {
+                !self.shares_of((switch, port)).is_empty()
+                    && self.far_end(switch, port).is_none_or(|it| !neighbours.contains(&it.0))
+            })
+        };
+        let is_in_line = beyond.iter().all(|it| it.0 == beyond[0].0);
+        let farther = beyond.iter().filter(|_| is_in_line).filter(has_a_way_round);
+        farther.chain([&end]).flat_map(|&it| self.shares_of(it)).collect()
     }
 }
 
 pub(super) fn doubts(device: &Device, around: &Surroundings) -> Vec<Unmodelled> {
     let links =
         around.peers.keys().filter(|it| device.stateful_rules.is_some() && device.is_up(it));
-    let shared = links.map(|it| (it, around.shared_towards((around.switch, it), FARTHEST)));
+    let shared = links.map(|it| (it, around.shared_towards(it)));
     let shared = Vec::from_iter(shared.filter(|it| !it.1.is_empty()));
     let rules = if shared.is_empty() { Vec::new() } else { two_way_rules(device) };
     let mut doubts = Vec::new();
     for (port, prefixes) in shared {
-        let whole = whole_port(port);
-        // Each as the packets that come by the port. The others are their flows' opposite direction.
-        let mut flows = BTreeMap::new();
-        for TwoWayRule { id, arriving, leaving, arrivals, departure } in &rules {
-            let comes = arrivals.as_ref().is_none_or(|it| it.contains(&whole));
-            let leaves = departure.as_ref().is_none_or(|it| *it == whole);
-            let own =
-                comes.then_some(*arriving).into_iter().chain(leaves.then(|| reversed(leaving)));
-            own.for_each(|it| _ = flows.entry(it).or_insert(id));
-        }
-        if let Some(&id) = flows.get(&Match::ANY).or(flows.values().nth(MOST_MATCHES)) {
-            flows = [(Match::ANY, id)].into();
-        }
-        for (flow, id) in flows {
-            let within = |&dst: &Prefix| flow.and(&Match { dst: Some(dst.into()), ..Match::ANY });
-            for coming in prefixes.iter().filter_map(within) {
-                let doubt = |(stage, matching)| {
+        for stage in [Stage::In, Stage::Out] {
+            for (flows, id) in harmed_flows(&rules, &whole_port(port), stage) {
+                // The direction that comes by the port is the one that ECMP spreads.
+                let within = |&dst: &Prefix| {
+                    let coming = Match { dst: Some(dst.into()), ..Match::ANY };
+                    flows.and(&if stage == Stage::In { coming } else { reversed(&coming) })
+                };
+                doubts.extend(prefixes.iter().filter_map(within).map(|matching| {
                     let ports = Some([port].into_iter().collect());
                     let hook = Some(Hook::Filter { stage, priority: i64::MAX, ports });
                     let id = format!("{id}, beside ECMP on {port}").into();
                     Unmodelled { id, matching, hook, why: WHY.into() }
-                };
-                doubts.extend([(Stage::In, coming), (Stage::Out, reversed(&coming))].map(doubt));
+                }));
             }
         }
     }
     doubts
+}
+
+/// The first packets of the flows that come by a port, or leave by it, and that a rule may harm. Each with that rule.
+fn harmed_flows<'a>(
+    rules: &'a [TwoWayRule],
+    port: &Name,
+    stage: Stage,
+) -> BTreeMap<Match, &'a Name> {
+    let mut flows = BTreeMap::new();
+    for rule in rules {
+        let coming =
+            rule.arrivals.as_ref().is_none_or(|it| it.contains(port)).then_some(rule.arriving);
+        let going = rule.departure.as_ref().is_none_or(|it| it == port).then_some(rule.leaving);
+        let (own, opposite) = if stage == Stage::In { (coming, going) } else { (going, coming) };
+        let own = own.filter(|_| rule.harms != Direction::Opposite);
+        let opposite = opposite.filter(|_| rule.harms != Direction::Own).map(|it| reversed(&it));
+        own.into_iter().chain(opposite).for_each(|it| _ = flows.entry(it).or_insert(&rule.id));
+    }
+    match flows.get(&Match::ANY).or(flows.values().nth(MOST_MATCHES)) {
+        Some(&id) => [(Match::ANY, id)].into(),
+        None => flows,
+    }
 }
 
 fn reversed(&Match { dst, src, proto, sport, dport, .. }: &Match) -> Match {

@@ -48,10 +48,3 @@ fn known_issue_a_shut_is_in_doubt_if_the_far_ends_daemon_withdraws_a_route() {
         .after_on("b", &[Op::SetPort { port: "up".into(), up: false }])
         .expect(&[("a 10.9.2.7", "unknown")]);
 }
-
-#[test]
-#[should_panic(expected = "delivered r:wan")]
-fn known_issue_a_queue_that_is_too_short_for_any_packet_is_in_doubt() {
-    router("", &[("r/qdisc.txt", "qdisc bfifo 1: dev wan root limit 10b")])
-        .expect(&[("r:lan 192.0.2.1", "unknown")]);
-}

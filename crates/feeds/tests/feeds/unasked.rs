@@ -16,6 +16,15 @@ fn a_packet_that_arrives_from_the_routers_own_address_is_in_doubt() {
     ]);
 }
 
+#[test]
+fn so_is_one_from_an_address_that_no_host_can_have() {
+    let model = router("", &[]);
+    for src in ["127.0.0.1", "224.0.0.5", "255.255.255.255", "10.1.0.255"] {
+        model.expect(&[(&format!("r:lan 192.0.2.1 src={src}"), "unknown")]);
+    }
+    model.expect(&[("r:lan 192.0.2.1 src=240.0.0.1", OUT), ("r:lan 192.0.2.1", OUT)]);
+}
+
 fn with_rules(rules: &str) -> Model {
     let rules = rules.replace("STATE", "-m conntrack --ctstate");
     let text = format!(

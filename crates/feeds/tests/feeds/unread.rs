@@ -120,10 +120,11 @@ fn a_hook_whose_filters_are_not_listed_may_have_any() {
         ("fq_codel 0: dev lan root limit 10240p memory_limit 32Mb", "dev lan", &[]),
         ("fq_codel 0: dev lan parent :1 limit 10240p", "dev wan", &[]),
         ("fq_codel 0: dev lan parent :1 limit 10240p memory_limit 1b", "dev wan", &[to_lan]),
+        ("bfifo 1: dev lan root limit 10b", "dev lan", &[to_lan]),
         ("cake 1: dev lan root bandwidth unlimited diffserv3", "dev lan", &[]),
         ("cake 1: dev lan root bandwidth 8bit diffserv3", "dev lan", &[to_lan]),
-        ("netem 1: dev lan root limit 1000 delay 10s", "", &[to_lan]),
-        ("netem 1: dev lan root limit 1000 slot 9s 9s", "", &[to_lan]),
+        ("netem 1: dev lan root limit 1000 delay 10s", "dev lan", &[to_lan]),
+        ("netem 1: dev lan root limit 1000 slot 9s 9s", "dev lan", &[to_lan]),
         (htb, "dev lan parent 1:\nfilter pref 1 u32 *flowid 1:7", &[to_lan]),
         (htb, "dev lan parent 1:\nfilter pref 1 u32 *flowid 1:7\ndev lan parent 1:7", &[]),
     ] {

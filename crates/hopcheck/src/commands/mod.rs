@@ -2,6 +2,7 @@
 
 mod answers;
 mod completions;
+mod forged;
 mod import;
 mod inquire;
 mod measure;

@@ -7,6 +7,17 @@ use crate::mapping::HeaderField;
 use crate::p4::{FieldInfo, FieldMatch, number};
 use crate::pipeline::{EntryKey, Unknown, text};
 
+/// The model counts no hops, so it takes a packet to have at least this many left.
+const AMPLE_TTL: u16 = 16;
+/// ICMPv6's types for multicast listeners and neighbour discovery.
+const STAY_ON_A_LINK: [u16; 9] = [130, 131, 132, 133, 134, 135, 136, 137, 143];
+/// Of a MAC address. No frame for a group is routed.
+const GROUP_BIT: u128 = 1 << 40;
+
+fn no_packets() -> Match {
+    Match { proto: Interval::new(1, 0), ..Match::ANY }
+}
+
 #[derive(Clone, PartialEq)]
 pub struct Packets {
     pub matching: Match,
@@ -103,7 +114,7 @@ impl Mirror {
                 [true, true] => Match::ANY,
                 [true, false] => only(Family::V4),
                 [false, true] => only(Family::V6),
-                [false, false] => Match { proto: Interval::new(1, 0), ..Match::ANY },
+                [false, false] => no_packets(),
             })
         };
         let matching = match (self.pipeline.header_fields.get(&info.name)?, stage) {
@@ -121,6 +132,18 @@ impl Mirror {
             (HeaderField::IsIpv4, _) => families([1, 0])?,
             (HeaderField::IsIpv6, _) => families([0, 1])?,
             (HeaderField::EtherType, _) => families([0x0800, 0x86dd])?,
+            (HeaderField::Ttl, _) => {
+                (interval(Interval::ANY_PROTO)?.last < AMPLE_TTL).then(no_packets)?
+            }
+            (HeaderField::Icmpv6Type, _) => {
+                let Interval { first, last } = interval(Interval::ANY_PROTO)?;
+                (first..=last).all(|it| STAY_ON_A_LINK.contains(&it)).then(no_packets)?
+            }
+            (HeaderField::DstMac, _) => {
+                let Bits { value, width, .. } = Bits::of(field, info)?;
+                (width == 48 && value & GROUP_BIT != 0).then(no_packets)?
+            }
+            (HeaderField::Arp, _) => (Bits::of(field, info)?.value != 0).then(no_packets)?,
             (HeaderField::InPort, Some(Stage::In)) | (HeaderField::OutPort, Some(Stage::Out)) => {
                 let own = text(&field.exact.as_ref().or(field.optional.as_ref())?.value, info);
                 return Some(Packets { port: Some(self.names.port(&own)), ..Packets::ALL });

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use hopcheck_model::Seq;
 use tokio::time::{Instant, sleep, timeout};
@@ -167,20 +168,21 @@ impl Switch {
         read.or_else(|failure| if are_named { Err(failure) } else { Ok(Vec::new()) })
     }
 
-    /// A switch that has none yet gets one with no tables.
-    async fn read_pipeline(&self) -> Result<Arc<Pipeline>, Status> {
+    /// It is empty if the switch has no pipeline yet.
+    pub(super) async fn read_p4info(&self) -> Result<Bytes, Status> {
         let request =
             GetPipelineRequest { device_id: self.device_id, response_type: p4::P4INFO_AND_COOKIE };
-        let info = match self
-            .connection
-            .call(Method::GetPipeline, Default::default(), encode(&request))
-            .await
+        match self.connection.call(Method::GetPipeline, Default::default(), encode(&request)).await
         {
-            Err(failure) if failure.code() == Code::FailedPrecondition => Default::default(),
+            Err(failure) if failure.code() == Code::FailedPrecondition => Ok(Bytes::new()),
             response => {
-                decode::<GetPipelineResponse>(&response?)?.config.unwrap_or_default().p4info
+                Ok(decode::<GetPipelineResponse>(&response?)?.config.unwrap_or_default().p4info)
             }
-        };
+        }
+    }
+
+    async fn read_pipeline(&self) -> Result<Arc<Pipeline>, Status> {
+        let info = self.read_p4info().await?;
         let mut known = self.shared.pipelines.lock();
         if let Some(pipeline) = known.get(&*info).and_then(Weak::upgrade) {
             return Ok(pipeline);

@@ -28,7 +28,7 @@ use self::staging::Staging;
 use crate::config::{Aliases, Config, Mode, SwitchConfig};
 use crate::grpc::{Connection, Method, decode};
 use crate::mirror::Mirror;
-use crate::p4::{Role, SetPipelineRequest, UpdateStatus, WriteRequest};
+use crate::p4::{P4Info, PipelineAction, Role, SetPipelineRequest, UpdateStatus, WriteRequest};
 use crate::pipeline::Pipeline;
 use crate::record::{Origin, Record};
 
@@ -152,7 +152,23 @@ impl Switch {
                 &Role { id: request.role_id, name: request.role.clone() },
                 request.election_id,
             )?;
+            if request.action() == PipelineAction::ReconcileAndCommit {
+                self.must_have_program_of(&request).await?;
+            }
             turn.enforce_pipeline(&caller, request.action()).await
+        }
+    }
+
+    /// Nothing tells beforehand what a switch would make of its entries under another program.
+    async fn must_have_program_of(&self, request: &SetPipelineRequest) -> Result<(), Status> {
+        let present = tokio::time::timeout(PATIENCE, self.read_p4info()).await;
+        let present: P4Info = decode(&present.map_err(|_| too_slow())??)?;
+        let next = request.config.as_ref().map(|it| it.p4info.clone()).unwrap_or_default();
+        match present.tables.is_empty() || present == decode(&next)? {
+            true => Ok(()),
+            false => Err(Status::unimplemented(
+                "hopcheck can't judge entries that are carried over to another program; use VERIFY_AND_COMMIT",
+            )),
         }
     }
 

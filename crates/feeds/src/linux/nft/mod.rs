@@ -25,7 +25,7 @@ pub(super) use self::bytecode::restore_conditions;
 use self::discovery::Message;
 pub(super) use self::discovery::{discovery_headers, marking_discovery};
 pub(super) use self::two_way::is_stateful;
-pub(crate) use self::two_way::{TwoWayRule, two_way_rules};
+pub(crate) use self::two_way::{Direction, TwoWayRule, two_way_rules};
 use crate::device::{Device, host};
 use crate::files;
 use crate::policy::{self, Case, ChainRule, Hooks, OWN, Policy, RuleStep, Test, both};

@@ -6,7 +6,7 @@ use hopcheck_model::{Interval, Match, Name};
 use serde_json::Value;
 
 use super::PacketSort;
-use super::unasked::{Chains, ESTABLISHED};
+use super::unasked::{Chains, Dropped, ESTABLISHED};
 use crate::device::{Device, host};
 use crate::policy::{Case, Condition, Field, Ports};
 
@@ -18,7 +18,19 @@ pub(crate) struct TwoWayRule {
     /// `None` is any.
     pub arrivals: Option<Ports>,
     pub departure: Option<Name>,
+    pub harms: Direction,
 }
+
+/// Which flows a rule harms: those that its packets begin, those that they answer, or both.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Direction {
+    Own,
+    Opposite,
+    Either,
+}
+
+/// No UDP packet is invalid for want of the other direction.
+const ALL_BUT_UDP: [(u16, u16); 2] = [(0, 16), (18, 255)];
 
 pub(in crate::linux) fn is_stateful(objects: &[Value]) -> bool {
     let mut rules = objects.iter().filter_map(|it| it.get("rule")).map(|it| it["expr"].to_string());
@@ -45,22 +57,34 @@ pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
         [&whole, &first, &picked_up, &invalid].iter().any(|it| it.names_leaving_ports());
     let mut rules = Vec::new();
     for &port in ports.iter().take(if tells_ports_apart { usize::MAX } else { 1 }) {
-        let rule = |id, Condition { matching, arrivals }, leaving| {
+        let rule = |id, Condition { matching, arrivals }, leaving, harms| {
             let departure = tells_ports_apart.then(|| port.clone());
-            TwoWayRule { id, arriving: matching, leaving, arrivals, departure }
+            TwoWayRule { id, arriving: matching, leaving, arrivals, departure, harms }
         };
-        let mut anyway = BTreeMap::<Name, Vec<Condition>>::new();
-        whole
-            .drops(&arriving, port)
-            .into_iter()
-            .for_each(|it| anyway.entry(it.rule).or_default().push(it.packets));
-        for drop in [&first, &picked_up, &invalid].iter().flat_map(|it| it.drops(&arriving, port)) {
-            if !anyway
-                .get(&drop.rule)
-                .is_some_and(|all| all.iter().any(|it| it.covers(&drop.packets)))
-            {
-                let leaving = drop.packets.matching;
-                rules.push(rule(drop.rule, drop.packets, leaving));
+        let mut known = BTreeMap::<Name, Vec<Condition>>::new();
+        for (chains, harms) in [
+            (&whole, None),
+            // A reply that begins a flow here is judged like any first packet.
+            (&first, Some(Direction::Opposite)),
+            (&picked_up, Some(Direction::Either)),
+            (&invalid, Some(Direction::Either)),
+        ] {
+            let mut drops = chains.drops(&arriving, port);
+            drops.retain(|drop| {
+                !known
+                    .get(&drop.rule)
+                    .is_some_and(|all| all.iter().any(|it| it.covers(&drop.packets)))
+            });
+            for Dropped { rule: id, packets } in drops {
+                let protocols =
+                    if harms == Some(Direction::Either) { &ALL_BUT_UDP[..] } else { &[(0, 255)] };
+                let parts = protocols.iter().filter_map(|&(first, last)| {
+                    packets.and(&Match { proto: Interval::new(first, last), ..Match::ANY }.into())
+                });
+                rules.extend(
+                    parts.filter_map(|it| Some(rule(id.clone(), it.clone(), it.matching, harms?))),
+                );
+                known.entry(id).or_default().push(packets);
             }
         }
         // Replies are translated back only if they return, as they must to a source that is the router's.
@@ -72,7 +96,12 @@ pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
             {
                 let (dst, dport) = (Some(host(target).into()), Interval::ANY_PORT);
                 let leaving = Match { dst, dport, ..entry.condition.matching };
-                rules.push(rule(format!("DNAT to {target}").into(), entry.condition, leaving));
+                rules.push(rule(
+                    format!("DNAT to {target}").into(),
+                    entry.condition,
+                    leaving,
+                    Direction::Own,
+                ));
             }
         }
     }

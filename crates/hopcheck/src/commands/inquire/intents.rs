@@ -2,8 +2,8 @@
 
 use super::suggest;
 use crate::commands::answers::parse_faults;
-use crate::commands::block_on;
 use crate::commands::remote::Server;
+use crate::commands::{block_on, forged};
 use crate::output::{Plain, Printer, progress};
 use hopcheck_api::IntentsRequest;
 use hopcheck_client::Stub;
@@ -82,6 +82,7 @@ async fn replace(
     let spinner = progress::spinner("checking the intents");
     let lines = client.alter(request, async |mut stub, it| stub.intents(it).await).await?;
     drop(spinner);
+    forged::admit_on(&client, printer).await?;
     let broken: Vec<Fault> = parse_faults(lines, printer)?;
     broken.iter().try_for_each(|fault| printer.either(fault, Plain(fault)))?;
     Ok(printer

@@ -3,7 +3,7 @@
 use super::History;
 use super::checker::Method;
 use crate::commands::inquire::Source;
-use crate::commands::{block_on, remote};
+use crate::commands::{block_on, forged, remote};
 use crate::output::{Exit, Plain, Printer, progress};
 use hopcheck_model::input::Input;
 use hopcheck_model::{Judgement, Outcome};
@@ -31,7 +31,7 @@ impl Args {
         let network = state.read_network()?;
         let changes = self.changes.as_ref().map(Input::open).transpose()?;
         let checker = self.method.checker(&network);
-        state.load(&network, checker)?;
+        forged::admit(&state.load(&network, checker)?, printer);
         let mut cut = foldhash::HashMap::default();
         if let Some(input) = changes {
             let mut history = History::new(input.name(), network, |step| {

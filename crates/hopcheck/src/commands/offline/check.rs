@@ -3,6 +3,7 @@
 use super::by_hand::ByHand;
 use super::checker::Method;
 use super::{Checker, History, StateFiles};
+use crate::commands::forged;
 use crate::output::{Plain, Printer, ReportFiles, progress};
 use hopcheck_model::input::Input;
 use hopcheck_model::{Judgement, Network, Outcome, Position, Step, Verdict};
@@ -31,7 +32,7 @@ impl Args {
         let input = Input::open(&self.changes)?;
         printer.report_to(&self.reports)?;
         let checker = &mut ByHand::new(self.method.checker(&network), network.clone());
-        self.state.load(&network, checker)?;
+        forged::admit(&self.state.load(&network, checker)?, printer);
         if self.state.intents.is_some() {
             name_broken_intents(checker);
         }

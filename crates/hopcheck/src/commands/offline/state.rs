@@ -1,10 +1,11 @@
 //! A network's starting state, read from files.
 
 use super::Checker;
+use crate::commands::forged;
 use crate::output::progress;
 use hopcheck_model::input::Input;
 use hopcheck_model::json::{self, FileError};
-use hopcheck_model::{Change, Network, Step};
+use hopcheck_model::{Change, Name, Network, Op, Step};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -26,8 +27,12 @@ impl StateFiles {
         Ok(Arc::new(json::read_network(&self.network)?))
     }
 
-    /// Fills a new checker of `network` with the base and the intents.
-    pub fn load(&self, network: &Arc<Network>, checker: &mut dyn Checker) -> anyhow::Result<()> {
+    /// Fills a new checker of `network` with the base and the intents. Returns the ids of those that are [in doubt](forged).
+    pub fn load(
+        &self,
+        network: &Arc<Network>,
+        checker: &mut dyn Checker,
+    ) -> anyhow::Result<Vec<Name>> {
         self.load_and_show(network, checker, |_| ())
     }
 
@@ -37,18 +42,24 @@ impl StateFiles {
         network: &Arc<Network>,
         checker: &mut dyn Checker,
         mut show: impl FnMut(&Change),
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Vec<Name>> {
         let read_intents = |path| json::read_intents(network, Input::open(path)?);
         let intents = self.intents.as_ref().map(read_intents).transpose()?;
         if let Some((path, _)) = self.intents.iter().zip(&intents).find(|it| it.1.is_empty()) {
             eprintln!("note: {} is empty, so no intents are checked", path.display());
         }
+        let mut declarations = forged::Declarations::new();
         if let Some(base) = &self.base {
             let mut operations = 0;
             read_base(network, base, |line| {
                 operations += line.ops.len();
                 checker.load(line.switch, &line.ops);
                 show(line);
+                for op in line.ops.iter().take_while(|_| intents.is_some()) {
+                    if let Op::SetInterfaces(all) = op {
+                        declarations.insert(network.switch_name(line.switch).clone(), all.clone());
+                    }
+                }
             })?;
             if operations == 0 {
                 eprintln!("note: {} is empty, so the switches start with no rules", base.display());
@@ -56,10 +67,12 @@ impl StateFiles {
         }
         let _spinner = progress::spinner("indexing the base");
         checker.finish_load();
+        let doubted =
+            forged::doubted(intents.as_deref().unwrap_or_default(), network, &declarations);
         if let Some(intents) = intents {
             checker.apply(&Step { intents: Some(intents.into()), ..Step::default() });
         }
-        Ok(())
+        Ok(doubted)
     }
 }
 

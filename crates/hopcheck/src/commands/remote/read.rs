@@ -116,6 +116,7 @@ pub async fn audit(server: &Server, printer: &mut Printer) -> anyhow::Result<()>
     let client = server.connect()?;
     let lines = client.lines(call).await?;
     drop(spinner);
+    crate::commands::forged::admit_on(&client, printer).await?;
     let faults = parse_faults(lines, printer)?;
     Ok(printer.faults(&faults)?)
 }

@@ -193,3 +193,25 @@ fn a_packet_that_no_entry_gives_a_vrf_does_not_keep_the_one_that_it_had() {
     let flags = ["--from", "tor1", "--vrf", "blue", "--dst", "10.1.2.9"];
     assert_eq!(lab.cluster.run("trace", &flags, "").json()[0]["paths"][0]["end"], "delivered");
 }
+
+#[test]
+fn a_trap_denies_the_routed_packets_that_it_takes() {
+    let (lab, controller) = lab(ENFORCE);
+    let trap = |priority, field| acl("acl_ingress_table", priority, Some(field), "acl_trap");
+    controller.insert(TOR1, [trap(1, (1, 22)), trap(2, (2, 1))]);
+    let end = |dport| {
+        let flags = ["--from", "tor1", "--dst", "10.1.2.9", "--dport", dport];
+        lab.cluster.run("trace", &flags, "").json()[0]["paths"][0]["end"].take()
+    };
+    assert_eq!([end("22"), end("80")], ["denied", "delivered"]);
+    assert!(!lab.cluster.run("show", &["tor1"], "").stdout.contains("set_unmodelled"));
+}
+
+#[test]
+fn only_the_program_that_an_enforced_switch_has_may_be_reconciled() {
+    let (mut lab, controller) = lab(ENFORCE);
+    controller.send_pipeline(TOR1, PipelineAction::ReconcileAndCommit).unwrap();
+    sai::table(&mut lab.p4info, "ipv4_table").match_fields.pop();
+    let refusal = lab.controller(11).send_pipeline(TOR1, PipelineAction::ReconcileAndCommit);
+    assert_eq!(refusal.unwrap_err().code(), Code::Unimplemented);
+}

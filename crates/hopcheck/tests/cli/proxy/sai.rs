@@ -22,7 +22,7 @@ const TABLES: [Declared; 11] = [
     ("tunnel_table", &[("tunnel_id", 0)]),
     ("host_table", &[("ipv4_dst", 32)]),
 ];
-const ACTIONS: [Declared; 12] = [
+const ACTIONS: [Declared; 13] = [
     ("drop", &[]),
     ("set_nexthop_id", &[("nexthop_id", 0)]),
     ("set_wcmp_group_id", &[("wcmp_group_id", 0)]),
@@ -35,6 +35,7 @@ const ACTIONS: [Declared; 12] = [
     ("redirect_to_nexthop", &[("nexthop_id", 0)]),
     ("set_p2p_tunnel_encap_nexthop", &[("tunnel_id", 0)]),
     ("mark_for_p2p_tunnel_encap", &[("router_interface_id", 0)]),
+    ("acl_trap", &[]),
 ];
 /// The only ones that ACL entries name.
 pub const SERVICES: [u8; 2] = [22, 80];
