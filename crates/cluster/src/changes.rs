@@ -59,19 +59,14 @@ pub fn claim_at(
 }
 
 /// Whether a rewrite that stood when this change was placed gives packets an address in one of its routes.
-/// `None` if there are too many rules to tell at once.
+/// It reads all the rules, since any may be that rewrite. `None` if the change isn't placed.
 pub fn is_rewritten_into(ledger: &Ledger, change: &Change) -> Result<Option<bool>, Error> {
-    const MOST_RULES: usize = 2_000_000;
     let Placement::Placed { position, .. } = ledger.find(change.switch, change.seq)? else {
         return Ok(None);
     };
-    let (mut addresses, mut count) = (Targets::default(), 0);
+    let mut addresses = Targets::default();
     for rules in ledger.tables(&Scope::everything(), position)? {
         let rules = rules?;
-        count += rules.len();
-        if count > MOST_RULES {
-            return Ok(None);
-        }
         if !rules.others.is_empty() || rules.actions.iter().any(|it| it.rewrite().is_some()) {
             let targets = rules.iter().flat_map(|(_, op)| op.targets()).map(|it| it.0);
             addresses.extend(targets.filter(|it| it.dst.length() == it.dst.family().width()));

@@ -13,6 +13,7 @@ mod check;
 mod decisions;
 mod faults;
 mod fleet;
+mod forged;
 mod gate;
 mod grpc_options;
 mod harness;

@@ -11,6 +11,7 @@ mod ipv6;
 mod lab;
 mod main_job;
 mod messages;
+mod neighbours;
 mod nics;
 mod nodes;
 mod owners;
