@@ -1,12 +1,12 @@
 //! As much of gNMI 0.10 as it takes to follow leaves as they change, by the fields' numbers.
 
-mod target;
+mod calls;
 
 use std::collections::BTreeMap;
 
 use prost::Message;
 
-pub(crate) use self::target::{Paths, Target};
+pub(crate) use self::calls::{Paths, Target};
 
 /// What a notification does to the tree, at a path that includes the notification's prefix.
 pub(crate) enum Edit {
