@@ -112,7 +112,8 @@ impl Tally {
     ) -> Result<(), String> {
         for probe in probes {
             let trace = model.trace(&probe.packet());
-            if !trace.unmodelled.is_empty() {
+            // A probe is a flow's first packet, whose path doesn't depend on the other direction.
+            if trace.unmodelled.iter().any(|it| !it.contains("needs both directions")) {
                 self.unknown += 1;
                 continue;
             }
