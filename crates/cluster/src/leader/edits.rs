@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use hopcheck_gate::{Asker, EditId, Gate, Ground, View};
 use hopcheck_ledger::Base;
-use hopcheck_model::{Change, Intent, Judgement, Name, Position, Verdict};
+use hopcheck_model::{Change, Intent, Name, Position, Verdict};
 
 use super::edit_reports::EditReports;
 use super::gating::Reply;
@@ -70,15 +70,7 @@ impl Leader {
         self.begin_edit(attempt, |gate, id, view| gate.handle_edit(id, file, view))
     }
 
-    pub fn undo(&mut self, undo: Undo) -> Result<PendingEdit, String> {
-        self.undo_on_terms(undo, UndoTerms::not_installed(true))
-    }
-
-    pub fn undo_on_terms(
-        &mut self,
-        mut undo: Undo,
-        terms: UndoTerms,
-    ) -> Result<PendingEdit, String> {
+    pub fn undo(&mut self, mut undo: Undo, terms: UndoTerms) -> Result<PendingEdit, String> {
         undo.attempt = self.attempt_in_gate(StepKind::Undo, undo.attempt);
         // A copy of an undo that is recorded gets its verdict, whatever an edit has removed since.
         let switch = self.network.past_switch_id(&undo.switch);
@@ -86,12 +78,6 @@ impl Leader {
         Ok(self.begin_edit(Some(undo.attempt), |gate, id, view| {
             gate.handle_undo(id, switch, undo, terms, view)
         }))
-    }
-
-    /// Something once a step's verdict may be given out, however long earlier steps take: its
-    /// judgement, unless the ledger has that by now.
-    pub fn given_judgement(&self, position: Position) -> Option<Option<Judgement>> {
-        self.verdicts.given_judgement(position)
     }
 
     /// Replaces the intents. `read` has them and the base, if that was empty, or the file's problem.
