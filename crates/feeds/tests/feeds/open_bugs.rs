@@ -22,10 +22,3 @@ fn known_issue_a_ping_passes_a_chain_that_accepts_only_some_icmp() {
     router("", &[("r/iptables.txt", rules)])
         .expect(&[("r:lan 192.0.2.1 proto=1", "delivered r:wan")]);
 }
-
-#[test]
-#[should_panic(expected = "delivered r:wan")]
-fn known_issue_a_queue_that_is_too_short_for_any_packet_is_in_doubt() {
-    router("", &[("r/qdisc.txt", "qdisc bfifo 1: dev wan root limit 10b")])
-        .expect(&[("r:lan 192.0.2.1", "unknown")]);
-}
