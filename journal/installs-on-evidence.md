@@ -48,7 +48,7 @@ So each pending change now has one `State`: how far it has come, and what its sw
 | Set that inverse back | Two chains of undos on one rule never ended |
 | **The failed change's inverse takes its place. One that goes ahead outwaits an overdue change** (chosen) | None of 16. None of 120 either for three sorts of sender. The fourth says `--not-installed` even of what it has confirmed, and needed one |
 
-With changes of two rules, a failed change's inverse may cover only a part of the later inverse. That one then needs an operator: in 7 of 256 short runs, of senders that undo one change in eight before they wait for it.
+With changes of two rules, a failed change's inverse may cover only a part of the later inverse. That one then needs an operator: in 13 of 64 long runs and 24 of 1,024 short ones, of senders that undo one change in eight before they wait for it.
 
 Since every verdict is stored before it is told, controllers that gate again with no pause are set back more often: 1.57 times for each install, from 1.30 (32 seeds). With a pause it is 0.40.
 

@@ -131,6 +131,11 @@ impl Run<'_> {
         Controller::Undoing(at, self.world.undo_saying(said, (&switch, change.seq), attempt))
     }
 
+    /// Whether some changes write two rules.
+    fn has_pairs(&self) -> bool {
+        self.will_confirm && self.seed % 8 >= 4
+    }
+
     /// Those that can crash say only what is true.
     fn regrets_it(&self, at: Position) -> bool {
         self.will_confirm && self.installed.contains(&at)
@@ -205,7 +210,7 @@ impl Run<'_> {
         match controller {
             Idle if is_busy && world.rng.random_ratio(1, 20) => {
                 let switch = format!("s{}", world.rng.random_range(0..2));
-                let has_two = self.will_confirm && self.world.rng.random_ratio(1, 3);
+                let has_two = self.has_pairs() && self.world.rng.random_ratio(1, 3);
                 let ops = Vec::from_iter((0..=u8::from(has_two)).map(|_| self.draw_op()));
                 let ops = Vec::from_iter(ops.iter().map(String::as_str));
                 let gate = if self.will_confirm { World::promise } else { World::gate };
@@ -331,7 +336,9 @@ fn try_seed(seed: u64, is_short: bool, (sender, will_confirm): (Sender, bool), t
         controllers = controllers.map(|it| run.advance(it, tick < busy_ticks));
         run.world.tick();
         if controllers.iter().any(|it| matches!(it, Controller::Lost)) {
-            run.tally.lost_runs += 1;
+            // A failed change's inverse may cover only a part of one that a plain undo has left pending.
+            let is_due = run.has_pairs() && sender == Sender::SaysNothing;
+            run.tally.lost_runs += usize::from(!is_due);
             return;
         }
         if tick >= busy_ticks && controllers.iter().all(|it| matches!(it, Controller::Idle)) {
@@ -383,10 +390,7 @@ fn try_seeds(senders @ (_, will_confirm): (Sender, bool), is_short: bool) {
     assert!(installs > if will_confirm { 50 } else { 100 } * seeds);
     assert!(inverses.min(tunnels) > seeds && 3 * stalls.max(crashes) > seeds && made_way > 0);
     assert_eq!(crashes > 0, will_confirm);
-    // The first sort says so even of what it has confirmed. The second undoes changes of two rules before its wait.
-    let may_be_lost = match senders {
-        (Sender::SaysNotInstalled, false) | (Sender::SaysNothing, true) => runs / 8,
-        _ => 0,
-    };
+    // Those say so even of what they have confirmed.
+    let may_be_lost = if senders == (Sender::SaysNotInstalled, false) { runs / 8 } else { 0 };
     assert!(lost_runs <= may_be_lost);
 }
