@@ -53,6 +53,9 @@ So a macvlan and its parent stand for each other only.
 The plan was to keep translations' targets apart from leaks'. That is a second stored set, which would still never shrink. Both wrong answers came only from giving up the exact pass at two million rules, so that limit is gone.
 The pass runs only for such a batch, and only if some rewrite has ever led to its prefixes. If it outlasts the proxy's deadline, the batch gets `UNAVAILABLE`.
 
+With 2.1 million routes, a leak and a translation into it, 0.8.0 passed a batch whose two routes one packet meets. Now that is refused, in 0.41 s on an unoptimised build and busy cores.
+The proxy's first batch there took 11.7 s, against 3.8 s with 0.8.0's release build. We didn't find out why. No test in the repository has that size.
+
 ## Traps
 
 `acl_trap` is a `deny`. With that alone, the usual traps for expired TTLs, ARP, LACP and neighbour discovery would leave every SAI switch unmodelled, since the header lacks their fields. So those entries are read as picking no routed packet.
