@@ -90,9 +90,11 @@ fn a_resync_ends_a_blind_spot_wherever_the_leader_fails() {
             assert!(is_blind(&world));
             let resync = resync_after(&world, is_restored, 2);
             assert!(across_failover(&mut world, resync, kept).position.is_some());
-            assert!(!lacks_a_report(&world), "{is_restored}, with {kept} entries");
+            // Only a timed resync makes its switch a source, which may go stale.
+            let is_still_blind = if is_restored { lacks_a_report } else { is_blind };
+            assert!(!is_still_blind(&world), "{is_restored}, with {kept} entries");
             world.replace_leader();
-            assert!(!lacks_a_report(&world));
+            assert!(!is_still_blind(&world));
         }
     }
 }

@@ -152,6 +152,7 @@ def check(folder, lie=None):
         for _, t, l, v in sorted((a for a in R['admin'] if a[0] == 'install'), key=lambda a: a[1]):
             then = real.then([l]); new = new_findings(real, then, [l]); real = then; ok('K1', not new, 'an install made a fault', round(t - R['t0'], 2), v, l, list(new.items())[:1])
         ok('K1', all(real.tables[n].rules == states[-1].tables[n].rules for n in real.tables), 'the record and the switches differ at the end', [(n, set(real.tables[n].rules.items()) ^ set(states[-1].tables[n].rules.items())) for n in real.tables if real.tables[n].rules != states[-1].tables[n].rules])
+        promised = {l['meta']['id'] for c in R['calls'] if c['q'].get('will_confirm') for l in c['lines']}      # time ends none of these
         ends, taken_back = {}, {(sw, l['meta']['undoes']): v['position'] for (sw, _), (v, l) in where.items() if 'undoes' in l['meta']}
         for c in sorted(R['calls'], key=lambda c: c['t0']):
             if c['kind'] in ('confirm', 'undo'): x = c['q'] or c['lines'][0]; ends.setdefault((x['switch'], x['seq']), c['t0'])
@@ -163,7 +164,7 @@ def check(folder, lie=None):
             x = c['ans'][0]; key = x['switch'], x['seq']; v, l = where[key]; seen['wait ' + x['install'] + re.sub(r'.*which', '', x.get('detail', ''))] += 1; i = bisect.bisect_left(at, v['position'])
             if x['install'] == 'clear':
                 for p, other, m in gated[max(0, i - 60):i]:
-                    if overlap(l, m) and c['t1'] < first_sent[m['meta']['id']] + 30:
+                    if overlap(l, m) and (m['meta']['id'] in promised or c['t1'] < first_sent[m['meta']['id']] + 30):
                         ok('K2', ends.get(other, 1e99) < c['t1'], 'clear behind a pending change', key, other, round(c['t1'] - R['t0'], 2))
                         ok('K3', taken_back.get(other, 0) < v['position'], 'clear, though what it counted on was undone', key, other, round(c['t1'] - R['t0'], 2))
             elif x['install'] != 'gate_again': ok('K2', x['install'] != 'refused' and (ends.get(key, 1e99) < c['t1'] or c['t1'] > first_sent[mid(v)] + 30), 'not pending too soon', x, round(c['t1'] - R['t0'], 2))
@@ -316,6 +317,17 @@ def check(folder, lie=None):
                 h = classify(w['header']); ok('F1', any(not witness_problem(s, w, s.survey(h)[0], paths=False) for s in window), 'a fault beyond the audit does not stand', floor(c['t0']), ceiling(c['t1']), w)
             for x in found:
                 if (o := x.get('opened', {})).get('switch') and o['switch'] not in FLOOD: ok('F2', any((v['switch'], v['seq']) == (o['switch'], o['seq']) for v in steps.get(o['position'], ())), 'opened by no such step', o)
+    # A verdict is stored before it is told. So it never differs, even in its witnesses, and any later search has it.
+    whole = lambda v: (gist(v), v.get('violations') or [], v.get('suspected') or [])
+    told, since = {}, max([e[0] for e in R['events'] if e[1] == 'upgrade'] + [0]) if not A.get('old') or any(e[1] == 'upgrade' for e in R['events']) else 1e99
+    for c in [c for c in calls if c['t0'] > since]:
+        for v in c['ans'] if c['kind'] in ('plain', 'gated', 'keyed', 'undo', 'slow') else ():
+            if v.get('switch') and is_recorded(v) and is_final(v) and v.get('reason') != 'not_retained':
+                first = told.setdefault((v['switch'], v['seq']), (c['t1'], v))[1]; first is v or ok('Told', whole(first) == whole(v), 'a retry differs', first, v)
+        for x in c['ans'] if c['kind'] == 'history' and not c['q'].get('turned_down') else ():
+            if 'result' in x and (t := told.get((x['switch'], x['seq']))) and t[0] < c['t0']: ok('Told', whole(t[1]) == whole(x), 'the history differs', t[1], x)
+    for v in verdicts + [v for v in read(folder + '/watch-final.out') if not is_notice(v)]:
+        if t := told.get((v['switch'], v['seq'])): ok('Told', whole(t[1]) == whole(v), 'a watch differs', t[1], v)
     if 'turned_down' in FINAL:
         listed = collections.Counter(mid(x) for x in FINAL['turned_down'] if 'result' in x)
         for i in downs if not A['retention'] else (): ok('H4', listed[i] == 1, 'turned down, but not listed once', listed[i], LINES[i])
@@ -371,6 +383,7 @@ LIES = {'lose': lose, 'all_say_safe': all_say_safe,
   'turned_down': lambda c, w: pick(c, 'keyed', lambda v: v.get('recorded')).update(recorded=False),
   'dry': lambda c, w: pick(c, 'dry', lambda v: v['result'] == 'unsafe').update(result='safe', violations=[]),
   'witness': lambda c, w: next(v for v in w if v.get('result') == 'unsafe')['violations'][0]['paths'][0]['hops'][0].update(seq=10**6),
+  'other_witness': lambda c, w: pick(c, 'plain', lambda v: v['result'] == 'unsafe')['violations'][0]['header'].update(proto=99),
   'cut': lambda c, w: pick(c, 'cut', bool)['seqs'].update(l0=10**6),
   'tables': lambda c, w: pick(c, 'tables', bool)['ops'].pop(),
   'history': lambda c, w: next(x for x in c if x['kind'] == 'history' and len(x['ans']) > 5 and not x['q'].get('turned_down'))['ans'].pop(0 + 2),

@@ -5,7 +5,7 @@ from rig import *
 FAULTS = 'kill_leader term_leader pause_leader isolate_leader one_way split kill_any pause_any isolate_any pause_gateway kill_gateway kill_verifiers pause_verifiers empty_disk old_disk all_at_once churn move replace backup bad_disk_and_laggard lossy resets stutter kill_one_verifier'.split()
 LONG = ['long_outage', 'long_laggard', 'long_no_verifiers']
 ap = argparse.ArgumentParser(); ap.add_argument('binary'); ap.add_argument('folder')
-for name, default in dict(seed=1, seconds=60, logs=3, shards=4, replicas=2, ballast=20000, flood=0, pace=1.0, retention=0, held=0, python='', long=1.0, cli=.04, gates=0, rewrites=0.0, leaves=0, deploy=0, slow=0, rewind=0, faults=','.join(FAULTS), without='').items(): ap.add_argument('--' + name, type=type(default), default=default)
+for name, default in dict(seed=1, seconds=60, logs=3, shards=4, replicas=2, ballast=20000, flood=0, pace=1.0, retention=0, held=0, python='', long=1.0, cli=.04, gates=0, rewrites=0.0, leaves=0, deploy=0, slow=0, rewind=0, old='', faults=','.join(FAULTS), without='').items(): ap.add_argument('--' + name, type=type(default), default=default)
 for name in ('tls', 'timed', 'truth'): ap.add_argument('--' + name, action='store_true')
 A = ap.parse_args(); os.environ.update(REWRITES=str(A.rewrites), MORE_LEAVES=str(A.leaves)); A.timed |= A.truth
 from world import *
@@ -13,7 +13,7 @@ enter_namespace(); shutil.rmtree(A.folder, ignore_errors=True)
 tail = '[time]\nrewind_s = %d\n' % (A.rewind or (3 if A.retention else 60))
 if A.retention: tail += f'[retention]\nchanges = 1000\nhours = 0\nmax_mib = {A.retention}\n[log]\nsnapshot_after_kib = 512\n'
 elif A.seed % 2: tail += '[log]\nsnapshot_after_kib = 2048\n'
-rig = Rig(A.binary, NETWORK, A.logs, 4, 3, A.tls, f'replicas = {A.replicas}\n' + (f'shards = {A.shards}\n' if A.shards else '') + (f'held_changes = {A.held}\n' if A.held else ''), tail, A.folder) 
+rig = Rig(A.old or A.binary, NETWORK, A.logs, 4, 3, A.tls, f'replicas = {A.replicas}\n' + (f'shards = {A.shards}\n' if A.shards else '') + (f'held_changes = {A.held}\n' if A.held else ''), tail, A.folder) 
 rig.cut([])
 for n in rig.names: rig.stop(n)      # so that every connection is marked
 for n in rig.names: rig.start(n)
@@ -187,7 +187,7 @@ def deploy(r, sws):
     while going():
         lines = [line(r, sw) for sw in r.choices(sws, k=r.choice([1, 1, 1, 2, 3]))]
         for l in lines: l.pop('expect', 0)
-        got = send(r, 'keyed', {'if_safe': True, 'key': f'd{next(ids)}'}, lines, 0)
+        got = send(r, 'keyed', {'if_safe': True, 'key': f'd{next(ids)}', **({'will_confirm': True} if lines[0]['meta']['id'] % 2 else {})}, lines, 0)
         for t in [aside(finish, random.Random(r.random()), l, v) for l, v in zip(lines, got['ans']) if v.get('recorded') and not v.get('undone')]: t.join()
         nap(r, .02)
 def slow(r):
@@ -343,6 +343,10 @@ def nemesis(r):
     faults, copies = [f for f in A.faults.split(',') if f in FAULTS + LONG], {}; rest = lambda a=.2, b=3: time.sleep(r.uniform(a, b) * (A.long if b > 2 else 1)); deck = []
     while time.time() < END:
         rest(.3, 2)
+        if A.old and rig.bin != os.path.abspath(A.binary) and time.time() > T0 + A.seconds / 3:      # the upgrade by a full stop, under load
+            note('upgrade'); [rig.stop(x, r.choice([signal.SIGTERM, signal.SIGKILL])) for x in r.sample(rig.names, len(rig.names))]; rig.bin = os.path.abspath(A.binary)
+            for x in r.sample(rig.names, len(rig.names)): rig.start(x); rest(0, .2)
+            if not rig.whole(120): note('STUCK', 'not whole after the upgrade', json.dumps(rig.status())); break
         if not faults: continue
         deck = deck or r.sample(faults, len(faults)); f = deck.pop(); lead = rig.leader() or r.choice(rig.logs); log = r.choice(rig.logs + [lead])
         n = lead if 'leader' in f else r.choice(rig.gws) if 'gateway' in f else log if 'disk' in f else r.choice(rig.names)
