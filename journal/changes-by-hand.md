@@ -40,6 +40,12 @@ An import lists the daemon's prefixes for each set of ports, joined as in a pref
 A daemon or a next-hop object withdraws routes when the carrier goes, so at such a far end all but the port's subnets count as flushed. The inverse of a shut sets the port's static routes again, so whoever installs it as written has the tables that are recorded.
 A port that was dumped with no carrier looks the same once it is shut, so its shut must delete its static routes.
 
+## The test
+
+`feeds/tests/feeds/packets/sequences.rs` installs random routes, shuts, openings and undos on two real kernels, plays their daemon, and holds real packets against each firm trace.
+Seed 156 found a case that we had missed: a port with no carrier still draws its share of a static multipath route, and stops once it is shut. That shut must now rewrite the route.
+The expected failure for the loop in `side_effects.rs` had no loop: with no next hop on it, its second link was taken for a LAN. Its scene is mended.
+
 ## No fix
 
 - **A deletion brings in a route that no dump shows.** A daemon may hold a second-best route in its RIB, or learn one a moment later. Two routers with the same kernel tables, one with such a route and one without, give the same dumps and the same reports.

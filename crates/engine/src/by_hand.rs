@@ -7,11 +7,11 @@
 use std::net::IpAddr;
 
 use hopcheck_model::{
-    Action, Change, Claim, DumpedPort, Judgement, Name, Op, Port, PortState, Prefix, Premise,
+    Action, Change, Claim, DEAD, DumpedPort, Judgement, Name, Op, Port, PortState, Prefix, Premise,
     Reason, Routing, Seq, Step, SwitchId, TO, Written, subnets_of,
 };
 
-use crate::store::{Plane, Side};
+use crate::store::{Dest, Plane, Side};
 use crate::{Blind, Decided, Depth, Engine};
 
 type End = (SwitchId, Name);
@@ -244,15 +244,20 @@ impl Plane {
             let is_gone = ports.contains(port)
                 && ports.iter().all(|it| it == port || self.is_down(&(*switch, it.into())))
                 && !subnets.iter().any(|it| it.covers(dest.prefix))
-                && is_static((dest.vrf, dest.prefix), ports)
-                && !writes(step, *switch, Written::Route(dest.vrf, dest.prefix));
-            is_gone.then_some(dest)
+                && is_static((dest.vrf, dest.prefix), ports);
+            let is_narrowed = !up && ports.iter().any(|it| it.strip_suffix(DEAD) == Some(port));
+            let is_written = || writes(step, *switch, Written::Route(dest.vrf, dest.prefix));
+            ((is_gone || is_narrowed) && !is_written()).then_some((dest, is_gone))
         });
-        let (takes, write) = if *up { ("took", "set or delete") } else { ("takes", "delete") };
+        let (Dest { prefix, .. }, is_gone) = gone.min()?;
+        let what = match (is_gone, up) {
+            (true, true) => format!("took its route for {prefix} away for good"),
+            (true, false) => format!("takes its route for {prefix} away for good"),
+            (false, _) => format!("takes it out of the route for {prefix}"),
+        };
         let detail = format!(
-            "the shut of {} {takes} its route for {} away for good; {write} each of the port's routes in the same change",
-            self.name_of(end),
-            gone.min()?.prefix
+            "the shut of {} {what}; set or delete each of the port's routes in the same change",
+            self.name_of(end)
         );
         Some(doubt(Reason::Unmodelled, detail))
     }

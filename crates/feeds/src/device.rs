@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Family, Hook, Match, Name, Prefix, Stage, Unmodelled};
+use hopcheck_model::{Action, DEAD, Family, Hook, Match, Name, Prefix, Stage, Unmodelled};
 
 use crate::forwarding::ForwardingEntries;
 use crate::policy::{Case, Policy};
@@ -13,7 +13,6 @@ pub const DEFAULT_VRF: Name = Name::new_static("default");
 /// Where the default VRF's own addresses are.
 pub const LOCAL_TABLE: RoutingTable = RoutingTable::Other(Name::new_static("local"));
 pub use hopcheck_model::TO;
-const DEAD: &str = " (dead)";
 
 /// One end of a cable or a link.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]

@@ -15,6 +15,8 @@ use crate::{
 
 /// In a port's name, it comes between an interface and one of several neighbours on its segment.
 pub const TO: &str = " (to ";
+/// After a port's name, it stands for that port while it has no carrier and still draws its share of packets.
+pub const DEAD: &str = " (dead)";
 
 /// What the switches have declared of their ports, and their groups. Edits leave both alone.
 #[derive(Clone, Debug, Default)]

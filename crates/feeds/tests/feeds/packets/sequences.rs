@@ -268,7 +268,8 @@ fn try_seed(seed: u64, tally: &mut Tally, counts: &mut BTreeMap<&str, usize>) {
 #[test]
 fn the_kernel_agrees_with_every_firm_answer_after_routes_ports_and_undos_by_hand() {
     let (mut tally, mut counts) = Default::default();
-    seeds(16).for_each(|seed| try_seed(seed, &mut tally, &mut counts));
+    // In the last, a port with no carrier is shut under a multipath route.
+    seeds(16).chain([156]).for_each(|seed| try_seed(seed, &mut tally, &mut counts));
     println!("{counts:?}");
     tally.report("after changes by hand");
     assert!(counts.len() == 5 && counts.values().all(|&it| it >= 5));

@@ -92,9 +92,7 @@ fn agents_start_quietly_and_a_default_route_for_management_hides_no_lost_rack() 
     assert_eq!(withdrawal(&lab)["result"], "unsafe");
     let shown = |lab: &Lab| ROUTERS.map(|it| lab.cluster.run("show", &[it], "").exits(0).stdout);
     let tables = |lab: &Lab| super::random::operations(&shown(lab).concat(), true);
-    let mut imported = tables(&lab);
-    // Only an import lists the daemon's routes.
-    imported.retain(|it| !it.contains(r#""daemon":["#));
+    let imported = tables(&lab);
     start_agents(&mut lab, &ROUTERS);
     until_clean(&lab);
     assert_eq!(tables(&lab), imported);
