@@ -80,28 +80,34 @@ impl FpmServer {
 }
 
 /// Notes when nothing waited. A frame that has come in part is still being written then.
-struct WatchedStream<'a>(TcpStream, &'a Inputs);
+struct WatchedStream<'a> {
+    stream: TcpStream,
+    inputs: &'a Inputs,
+    looked_at: Instant,
+}
 
 impl Read for WatchedStream<'_> {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        self.0.set_nonblocking(true)?;
+        self.stream.set_nonblocking(true)?;
         loop {
             let began = Instant::now();
-            match self.0.read(bytes) {
+            match self.stream.read(bytes) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 read => return read,
             }
-            self.1.note_read_until(Reader::Zebra, Some(began));
-            wait_for_any([self.0.as_fd()]);
+            self.looked_at = began;
+            self.inputs.note_read_until(Reader::Zebra, Some(began));
+            wait_for_any([self.stream.as_fd()], &mut self.looked_at);
         }
     }
 }
 
 fn relay(stream: TcpStream, inputs: &Inputs) {
-    let mut stream = BufReader::new(WatchedStream(stream, inputs));
+    let mut stream = BufReader::new(WatchedStream { stream, inputs, looked_at: Instant::now() });
     let error = loop {
         // Zebra must never wait. It sends everything again when it has reconnected.
-        match read_frame(&mut stream).map(|frame| inputs.offer(Input::Zebra(frame))) {
+        let (frame, since) = (read_frame(&mut stream), stream.get_ref().looked_at);
+        match frame.map(|frame| inputs.offer_since(since, Input::Zebra(frame))) {
             Ok(true) => {}
             Ok(false) => break io::Error::other("the agent is too far behind"),
             Err(error) => break error,

@@ -33,8 +33,10 @@ const POLL_REST: u32 = 10;
 /// Past this many, the kernel's socket fills and says so, and zebra is made to connect again.
 const MOST_QUEUED: usize = 1 << 18;
 
-/// How often a reader makes sure that nothing waits.
-const LOOK_EVERY_MS: u8 = 10;
+/// How often a reader makes sure that nothing waits. Half of that counts toward its changes' clock error.
+const LOOK_EVERY_MS: u8 = 1;
+/// After so many looks that find nothing, it tells the observer so.
+const LOOKS_PER_ROUND: usize = 10;
 /// A receipt can be dropped like any message.
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 
@@ -65,8 +67,8 @@ pub enum Input {
     ZebraGone,
 }
 
-/// An input, and when it was read.
-pub type Timed = (Instant, Input);
+/// An input, and when what it tells of happened. That span ends as it is read.
+pub type Timed = (Span, Input);
 
 #[derive(Clone)]
 pub struct Inputs {
@@ -175,6 +177,7 @@ impl Inputs {
 
     fn poll(&self, mut last: Dumps, mut links: bpf::BpfLinks) {
         let (inputs, mut advertised) = (self.clone(), advertisements());
+        let mut looked_at = Instant::now();
         std::thread::spawn(move || {
             loop {
                 let began = Instant::now();
@@ -185,24 +188,28 @@ impl Inputs {
                 }
                 if !dumps.has_the_rules_of(&last) {
                     last = dumps.clone();
-                    inputs.send(Input::Polled(dumps));
+                    inputs.send_since(looked_at, Input::Polled(dumps));
                 }
+                looked_at = began;
                 std::thread::sleep(POLL_EVERY.max(took * POLL_REST));
             }
         });
     }
 
     fn poll_gateways(&self, mut poll: Poll, mut last: Gateways, forgotten: Receiver<Forget>) {
-        let inputs = self.clone();
+        let (inputs, mut looked_at) = (self.clone(), Instant::now());
         std::thread::spawn(move || {
             loop {
                 let began = Instant::now();
                 forgotten.try_iter().for_each(|it| poll.forget(it));
                 let gateways = poll.read().inspect_err(|error| tracing::warn!("{error:#}"));
                 let took = began.elapsed();
-                if let Some(gateways) = gateways.ok().filter(|it| *it != last) {
-                    last = gateways.clone();
-                    inputs.send(Input::Gateways(gateways));
+                if let Ok(gateways) = gateways {
+                    if gateways != last {
+                        last = gateways.clone();
+                        inputs.send_since(looked_at, Input::Gateways(gateways));
+                    }
+                    looked_at = began;
                 }
                 std::thread::sleep(POLL_EVERY.max(took * POLL_REST));
             }
@@ -216,20 +223,29 @@ impl Inputs {
 
     /// Waits for room.
     pub fn send(&self, input: Input) {
+        self.send_since(Instant::now(), input);
+    }
+
+    /// The same for news from any time since its reader last found none.
+    pub fn send_since(&self, since: Instant, input: Input) {
         // The observer lives as long as the process.
-        self.dated(input).for_each(|it| drop(self.sender.send(it)));
+        self.dated(since, input).for_each(|it| drop(self.sender.send(it)));
     }
 
     /// Says whether there was room.
     pub fn offer(&self, input: Input) -> bool {
-        self.dated(input).all(|it| self.sender.try_send(it).is_ok())
+        self.offer_since(Instant::now(), input)
+    }
+
+    pub fn offer_since(&self, since: Instant, input: Input) -> bool {
+        self.dated(since, input).all(|it| self.sender.try_send(it).is_ok())
     }
 
     /// After a pause any thread may wake first, so each looks whether a reader is behind.
-    fn dated(&self, input: Input) -> impl Iterator<Item = Timed> {
+    fn dated(&self, since: Instant, input: Input) -> impl Iterator<Item = Timed> {
         let span = Span::until_now(self.read_until.earliest());
         let undated = span.is_vague().then_some(Input::Undated { since: span.since });
-        undated.into_iter().chain([input]).map(move |it| (span.until, it))
+        undated.into_iter().chain([input]).map(move |it| (Span { since, ..span }, it))
     }
 }
 
@@ -239,10 +255,21 @@ impl ReadUntil {
     }
 }
 
-/// Or until it is time to look again.
-pub fn wait_for_any<'a>(sockets: impl IntoIterator<Item = BorrowedFd<'a>>) {
+/// Or until it is time for another round. Moves `looked_at` on to when nothing was last waiting.
+pub fn wait_for_any<'a>(
+    sockets: impl IntoIterator<Item = BorrowedFd<'a>>,
+    looked_at: &mut Instant,
+) {
     let readable = sockets.into_iter().map(|it| PollFd::new(it, PollFlags::POLLIN));
-    _ = poll(&mut Vec::from_iter(readable), LOOK_EVERY_MS);
+    let mut readable = Vec::from_iter(readable);
+    for _ in 0..LOOKS_PER_ROUND {
+        let began = Instant::now();
+        if poll(&mut readable, LOOK_EVERY_MS) != Ok(0) {
+            return;
+        }
+        // The kernel looks once more when the time is up.
+        *looked_at = began + Duration::from_millis(LOOK_EVERY_MS.into());
+    }
 }
 
 /// How many router advertisements the kernel has had.

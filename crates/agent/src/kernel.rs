@@ -22,7 +22,7 @@ pub type Followed = (Arc<Socket>, fn(Vec<u8>) -> Option<Input>);
 pub fn follow(sockets: &[Followed], mut legacy: LegacyTables, inputs: &Inputs) -> ! {
     put_this_thread_first();
     let is_receipt = |it: &Input| matches!(it, Input::Receipt(_));
-    let mut read_until = Instant::now();
+    let mut looked_at = Instant::now();
     loop {
         let (began, mut is_all) = (Instant::now(), true);
         let mut found = Vec::from_iter(sockets.iter().map(|it| take_waiting(it, &mut is_all)));
@@ -34,17 +34,17 @@ pub fn follow(sockets: &[Followed], mut legacy: LegacyTables, inputs: &Inputs) -
             let all = found.iter_mut().zip(sockets);
             all.for_each(|(found, socket)| found.extend(take_waiting(socket, &mut is_all)));
         }
-        let since = legacy_since.map_or(read_until, |it| it.min(read_until));
+        let since = legacy_since.map_or(looked_at, |it| it.min(looked_at));
         let with_news = found.iter().filter(has_news).count();
         if with_news > 1 || with_news == 1 && Span::until_now(since).is_vague() {
             inputs.send(Input::Undated { since });
         }
         let (receipts, news): (Vec<_>, _) = found.into_iter().flatten().partition(is_receipt);
-        news.into_iter().chain(receipts).for_each(|it| inputs.send(it));
+        news.into_iter().chain(receipts).for_each(|it| inputs.send_since(since, it));
         if is_all {
-            read_until = began;
+            looked_at = began;
             inputs.note_read_until(Reader::Kernel, Some(began));
-            wait_for_any(sockets.iter().map(|it| it.0.as_fd()));
+            wait_for_any(sockets.iter().map(|it| it.0.as_fd()), &mut looked_at);
         }
     }
 }

@@ -222,7 +222,7 @@ async fn report(
             // It may be a restored one, which needs a resync.
             () = new_log.notified() => comparisons.reset_immediately(),
             () = edited.notified() => wants_network = true,
-            Some(Observation { since, at, ops, has_new_rules, has_lost_carrier }) = observations.recv() => {
+            Some(Observation { since, span, ops, has_new_rules, has_lost_carrier }) = observations.recv() => {
                 // A next hop may be at an address that is newer than what is known here.
                 if ops.iter().any(|op| matches!(op, Op::SetUnmodelled(_))) {
                     doubt.notify_one();
@@ -232,8 +232,8 @@ async fn report(
                     wants_network |= numbered.is_some_and(|before| !now.is_subset(&before));
                     numbered = Some(now);
                 }
-                let time_us = clock.time_us(at);
-                let observed = Observed { time_us, ops, has_new_rules, has_lost_carrier };
+                let (time_us, span_us) = clock.date(span);
+                let observed = Observed { time_us, span_us, ops, has_new_rules, has_lost_carrier };
                 match since {
                     Some(since) => reporter.handle_undated(clock.time_us(since), observed),
                     None => reporter.handle_observed(observed),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use hopcheck_api::{ClockRequest, unix_us};
 
 use crate::gateways::GatewayConnection;
-use crate::{Client, Error};
+use crate::{Client, Error, Span};
 
 const SAMPLES: usize = 16;
 
@@ -66,6 +66,7 @@ pub struct ClusterClock {
     at: Instant,
     time_us: i64,
     error_us: i64,
+    allowed_error_us: i64,
 }
 
 impl ClusterClock {
@@ -75,13 +76,24 @@ impl ClusterClock {
     pub async fn measure(client: &Client) -> Result<Self, Error> {
         let offset = client.measure_clock().await?;
         offset.warning().inspect(|warning| tracing::warn!("{warning}"));
-        let ClockOffset { offset_us, error_us, .. } = offset;
-        Ok(Self { at: Instant::now(), time_us: unix_us() + offset_us, error_us })
+        let ClockOffset { offset_us, error_us, allowed_error_us } = offset;
+        Ok(Self { at: Instant::now(), time_us: unix_us() + offset_us, error_us, allowed_error_us })
     }
 
     pub fn time_us(&self, at: Instant) -> i64 {
         let between = |a: Instant, b: Instant| a.saturating_duration_since(b).as_micros() as i64;
         self.time_us + between(at, self.at) - between(self.at, at)
+    }
+
+    /// The `time_us` and `span_us` of a change that was made at some time in the span. Its middle will do if
+    /// that is within the cluster's clock error of both ends.
+    pub fn date(&self, span: Span) -> (i64, u32) {
+        let until_us = self.time_us(span.until);
+        let length_us = (until_us - self.time_us(span.since)).max(0);
+        match (length_us / 2).saturating_add(self.error_us) <= self.allowed_error_us {
+            true => (until_us - length_us / 2, 0),
+            false => (until_us, length_us.try_into().unwrap_or(u32::MAX)),
+        }
     }
 
     /// Takes a new measurement, unless a slow answer made it vaguer than what is known, and it agrees.
@@ -99,13 +111,33 @@ impl ClusterClock {
 mod tests {
     use super::*;
 
+    fn clock_at(at: Instant) -> ClusterClock {
+        ClusterClock { at, time_us: 0, error_us: 100, allowed_error_us: 1000 }
+    }
+
+    #[test]
+    fn a_span_is_told_unless_the_clock_error_covers_it() {
+        let since = Instant::now();
+        let date =
+            |us| clock_at(since).date(Span { since, until: since + Duration::from_micros(us) });
+        assert_eq!(
+            [0, 1800, 1810, 30_000].map(date),
+            [(0, 0), (900, 0), (1810, 1810), (30_000, 30_000)]
+        );
+    }
+
     #[test]
     fn it_follows_the_cluster_but_not_a_slow_answer() {
         let start = Instant::now();
         let later = start + Duration::from_secs(10);
         let corrected = |ahead_us: i64, error_us| {
-            let mut clock = ClusterClock { at: start, time_us: 0, error_us: 100 };
-            clock.correct(ClusterClock { at: later, time_us: 10_000_000 + ahead_us, error_us });
+            let mut clock = clock_at(start);
+            clock.correct(ClusterClock {
+                at: later,
+                time_us: 10_000_000 + ahead_us,
+                error_us,
+                ..clock
+            });
             clock.time_us(start)
         };
         assert_eq!(corrected(300, 100), 300);

@@ -1,6 +1,6 @@
 //! The proxy's calls to the cluster, which all its switches share.
 //!
-//! All reports go by one session. Each has the time at which its switch answered, however late it arrives.
+//! All reports go by one session. Each has the span in which its switch made the change, however late it arrives.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use hopcheck_api::{Destination, Numbered, TablesRequest, TablesResponse};
 use hopcheck_client::{
-    Client, ClusterClock, Error, Event, Installer, Mark, Session, SessionOptions,
+    Client, ClusterClock, Error, Event, Installer, Mark, Session, SessionOptions, Span,
 };
 use hopcheck_model::{Network, Outcome, Seq, Tables, Verdict, json};
 use parking_lot::Mutex;
@@ -118,6 +118,11 @@ impl Cluster {
 
     pub fn time_us(&self, at: Instant) -> Option<i64> {
         self.clock.lock().map(|it| it.time_us(at))
+    }
+
+    /// As [`ClusterClock::date`].
+    pub fn date(&self, span: Span) -> Option<(i64, u32)> {
+        self.clock.lock().map(|it| it.date(span))
     }
 
     /// A question gives up on a cluster that is out of reach.

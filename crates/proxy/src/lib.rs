@@ -111,7 +111,8 @@ pub async fn start(
         let mut recalls = Vec::new();
         for (switch, gnmi) in switches {
             if let Some((target, names)) = gnmi {
-                following.spawn(ports::follow(target, switch.record.clone(), names));
+                let record = switch.record.clone();
+                following.spawn(ports::follow(target, record, names, config.gnmi_delay()));
             }
             following.spawn(switch.clone().follow());
             recalls.push(async move { switch.recall_staging().await });

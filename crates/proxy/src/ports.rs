@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
+use hopcheck_client::Span;
 use hopcheck_model::{Hook, Match, Name, Network, Op, PortSet, Stage, Tables, Unmodelled};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -24,21 +25,26 @@ const RESUBSCRIBE_AFTER: Duration = Duration::from_secs(1);
 pub struct Interfaces(BTreeMap<String, Option<bool>>);
 
 /// Call this before the switch is first read.
-pub fn follow(target: Target, record: Arc<Record>, names: Names) -> impl Future<Output = ()> {
+pub fn follow(
+    target: Target,
+    record: Arc<Record>,
+    names: Names,
+    delay: Duration,
+) -> impl Future<Output = ()> {
     let (switch, mut edits) = (record.switch.clone(), record.cluster.edits());
-    let report = move |interfaces: &Interfaces| {
+    let report = move |interfaces: &Interfaces, span| {
         let names = Names { network: record.cluster.network(), ..names.clone() };
-        record.set_ports(interfaces.rules(&record.switch, &names));
+        record.set_ports(interfaces.rules(&record.switch, &names), span);
     };
-    report(&Interfaces::default());
+    report(&Interfaces::default(), Span::at(Instant::now()));
     async move {
         let mut last_problem = None;
         loop {
-            let Err(failure) = subscribe(&target, &mut edits, &report).await;
+            let Err(failure) = subscribe(&target, &mut edits, delay, &report).await;
             if last_problem.replace(failure.code()) != Some(failure.code()) {
                 tracing::warn!(%switch, problem = failure.message(), "no gNMI subscription");
             }
-            report(&Interfaces::default());
+            report(&Interfaces::default(), Span::at(Instant::now()));
             sleep(RESUBSCRIBE_AFTER).await;
         }
     }
@@ -47,7 +53,8 @@ pub fn follow(target: Target, record: Arc<Record>, names: Names) -> impl Future<
 async fn subscribe(
     target: &Target,
     edits: &mut watch::Receiver<Arc<Network>>,
-    report: &impl Fn(&Interfaces),
+    delay: Duration,
+    report: &impl Fn(&Interfaces, Span),
 ) -> Result<std::convert::Infallible, Status> {
     let mut responses = target.subscribe(&[OPER_STATUS]).await?;
     let (mut interfaces, mut is_synced) = (Interfaces::default(), false);
@@ -56,19 +63,34 @@ async fn subscribe(
             response = responses.try_next() => Some(response),
             Ok(()) = edits.changed() => None,
         };
+        let mut span = Span::at(Instant::now());
         if let Some(response) = response {
             let response =
                 response?.ok_or_else(|| Status::unavailable("the switch has ended it"))?;
             let SubscribeResponse { update, sync_response } = decode(&response)?;
+            if let Some(update) = update.as_ref().filter(|_| is_synced) {
+                span = span_of(update, delay);
+            }
             is_synced |= sync_response;
             for (path, edit) in update.into_iter().flat_map(Notification::into_edits) {
                 interfaces.handle(&path, &edit);
             }
         }
         if is_synced {
-            report(&interfaces);
+            report(&interfaces, span);
         }
     }
+}
+
+/// From the notification's timestamp until now. If that isn't within the longest `delay`, the switch's clock
+/// may be wrong.
+fn span_of(notification: &Notification, delay: Duration) -> Span {
+    // The default clock error.
+    const AHEAD_US: i64 = 1000;
+    let age_us = hopcheck_api::unix_us().saturating_sub(notification.timestamp_ns / 1000);
+    let age = Duration::from_micros(age_us.max(0).unsigned_abs());
+    let (age, until) = (if age_us < -AHEAD_US { delay } else { age.min(delay) }, Instant::now());
+    Span { since: until.checked_sub(age).unwrap_or(until), until }
 }
 
 /// The operations that lead from one list of [`Interfaces::rules`] to the next.

@@ -11,6 +11,7 @@
 //! successor's resync. That is pending for 30 s, in which it has to be noticed.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -64,8 +65,8 @@ struct State {
     /// Likewise of those that will never be installed. They stay pending until a resync.
     abandoned_gated_at: Option<Instant>,
     ports: Vec<Op>,
-    /// Newer than `ports`, and since when they have waited for the open proposals.
-    unsent_ports: Option<(Vec<Op>, Instant)>,
+    /// Newer than `ports`. The first of those changes was made in the span, and has waited for the open proposals since.
+    unsent_ports: Option<(Vec<Op>, Span)>,
     /// The gate may have taken an open report's number.
     is_seq_contested: bool,
     /// The [`Lapse`]s that last.
@@ -83,9 +84,8 @@ struct State {
     expected: Vec<Expect>,
     /// The latest, unless the cluster has been told.
     progress: Option<Progress>,
-    /// When the record was last complete, and the time of the last dated report.
+    /// When the record was last complete.
     complete_at: Option<Instant>,
-    reported_at: Option<Instant>,
     /// The switch may have had tables that no report tells of, since the record was last complete.
     has_missed: bool,
 }
@@ -123,6 +123,8 @@ struct Line<'a> {
     resync: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     time_us: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    span_us: Option<NonZeroU32>,
     #[serde(serialize_with = "serialize_ops")]
     ops: (&'a Network, &'a [Op]),
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -147,7 +149,6 @@ enum Note {
     Controller(Option<SocketAddr>),
     Undoes(Seq),
     Proxy(&'static str),
-    Unchecked(&'static str),
 }
 
 impl State {
@@ -321,11 +322,12 @@ impl Record {
         (state.horizon, state.unreported_us) = (Some(told_until), unreported_us);
     }
 
-    /// Takes the rules that say which ports are up. They are reported as soon as they can be.
-    pub fn set_ports(self: &Arc<Self>, rules: Vec<Op>) {
+    /// Takes the rules that say which ports are up, as they have been from some time in the span. They are
+    /// reported as soon as they can be.
+    pub fn set_ports(self: &Arc<Self>, rules: Vec<Op>, span: Span) {
         self.update(|state| {
-            let since = state.unsent_ports.take().map_or_else(Instant::now, |(_, since)| since);
-            state.unsent_ports = (rules != state.ports).then_some((rules, since));
+            let first = state.unsent_ports.take().map_or(span, |(_, first)| first);
+            state.unsent_ports = (rules != state.ports).then_some((rules, first));
         });
     }
 
@@ -428,12 +430,12 @@ impl Record {
     }
 
     fn send_what_waits(self: &Arc<Self>, state: &mut State) {
-        let is_due = |(_, since): &mut (_, Instant)| {
-            state.open_proposals == 0 || since.elapsed() > PORTS_WAIT
+        let is_due = |(_, span): &mut (_, Span)| {
+            state.open_proposals == 0 || span.until.elapsed() > PORTS_WAIT
         };
         if state.can_send()
             && !state.is_outdated
-            && let Some((ports, _)) = state.unsent_ports.take_if(is_due)
+            && let Some((ports, span)) = state.unsent_ports.take_if(is_due)
         {
             let ops = ports::change(&state.ports, &ports);
             state.ports = ports;
@@ -441,7 +443,7 @@ impl Record {
                 let network = self.cluster.network();
                 state.is_seq_contested |= state.open_proposals > 0;
                 let line = self.line(&network, &ops, Note::Proxy("gNMI"));
-                self.send_as_of_now(state, line);
+                self.send_since(state, span.since, line);
             }
         }
         if state.open_reports == 0 {
@@ -474,30 +476,17 @@ impl Record {
     }
 
     /// A time would vouch for the tables until then, so there is none while they have long been unknown.
-    /// Nor is there for an enforced switch: the gate wouldn't see the report while it waited for its turn.
-    fn send_as_of_now(self: &Arc<Self>, state: &mut State, line: Line) {
-        let is_known = state.complete_at.is_some_and(|it| !Span::until_now(it).is_vague());
-        match is_known && self.mode == Mode::Observe {
-            true => self.send_at(state, Instant::now(), line),
+    fn send_since(self: &Arc<Self>, state: &mut State, since: Instant, line: Line) {
+        match state.complete_at.is_some_and(|it| !Span::until_now(it).is_vague()) {
+            true => self.send_within(state, Span::until_now(since), line),
             false => self.send_report(state, line),
         }
     }
 
     fn send_within(self: &Arc<Self>, state: &mut State, span: Span, line: Line) {
-        if span.is_vague() {
-            let (network, ops) = line.ops;
-            let note = Note::Unchecked("the proxy didn't see just when this switch changed");
-            for (at, ops) in [span.since, span.until].into_iter().zip(Span::doubts_for(ops)) {
-                self.send_at(state, at, self.line(network, &ops, note));
-            }
-        }
-        self.send_at(state, span.until, line);
-    }
-
-    fn send_at(self: &Arc<Self>, state: &mut State, at: Instant, line: Line) {
-        state.reported_at = state.reported_at.max(Some(at));
-        let time_us = state.reported_at.and_then(|it| self.cluster.time_us(it));
-        self.send_report(state, Line { time_us, ..line });
+        let (time_us, span_us) = self.cluster.date(span).unzip();
+        let span_us = span_us.and_then(NonZeroU32::new);
+        self.send_report(state, Line { time_us, span_us, ..line });
     }
 
     fn send_report(self: &Arc<Self>, state: &mut State, line: Line) {
@@ -547,6 +536,7 @@ impl Record {
             seq: None,
             resync: false,
             time_us: None,
+            span_us: None,
             ops: (network, ops),
             expect: None,
             meta: Meta { note, proxy: None, simulated: self.cluster.is_simulated },

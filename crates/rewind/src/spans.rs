@@ -2,7 +2,7 @@
 //!
 //! Two steps are in order only if their spans are apart, or by `seq` or `after`. Otherwise each is tried on
 //! both sides of the other, like close steps. But a span can be long enough for a fault to have lasted in
-//! one order and never to have been in another. So near one, a fault that isn't firm leaves its step unchecked.
+//! one order and never to have been in another. So near one, a fault that may have lasted and isn't firm leaves its step unchecked.
 
 use crate::doubts::follows;
 use crate::history::Past;

@@ -14,7 +14,7 @@ mod splice;
 mod undated;
 mod zebra;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -42,7 +42,8 @@ const TICK: Duration = Duration::from_millis(10);
 pub struct Observation {
     /// If it stands for changes that may have happened as early as this.
     pub since: Option<Instant>,
-    pub at: Instant,
+    /// When it was made, unless it has that.
+    pub span: Span,
     pub ops: Vec<Op>,
     /// The router's rules have changed, even if no filter has.
     pub has_new_rules: bool,
@@ -84,6 +85,8 @@ pub struct Observer {
     /// As the listener has been told, and up to when.
     tables: Tables,
     told_at: Instant,
+    /// For the inputs that are being handled, by when they were read, the earliest that they may be from.
+    earliest: BTreeMap<Instant, Instant>,
     /// The router's rules when it was last lowered, and whether a change of them is yet to be told.
     rules: ListedRules,
     has_new_rules: bool,
@@ -112,6 +115,7 @@ impl Observer {
             listener: None,
             tables: Tables::default(),
             told_at: Instant::now(),
+            earliest: BTreeMap::new(),
             rules: ListedRules::default(),
             has_new_rules: false,
             gap: None,
@@ -147,10 +151,10 @@ impl Observer {
             }
             let input = match self.expiry.take_if(|it| now >= self.rested_at.max(*it)) {
                 // After what is waiting, which is older.
-                Some(_) => Ok([queue.drain()?, vec![(now, Input::Changed)]]
-                    .into_iter()
-                    .flatten()
-                    .collect()),
+                Some(due) => {
+                    let span = Span { since: reading::expired_since(due), until: now };
+                    Ok(queue.drain()?.into_iter().chain([(span, Input::Changed)]).collect())
+                }
                 None => {
                     let look_again = |_| {
                         read_until = queue.read_until();
@@ -163,7 +167,7 @@ impl Observer {
                 Ok(inputs) => self.handle(inputs, &mut queue)?,
                 Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 Err(RecvTimeoutError::Timeout) if self.is_unsure && now >= self.rested_at => {
-                    self.handle(vec![(now, Input::Compare)], &mut queue)?
+                    self.handle(vec![(Span::at(now), Input::Compare)], &mut queue)?
                 }
                 // Without zebra it says nothing, not even that time has passed, so the switch goes stale.
                 Err(RecvTimeoutError::Timeout) if self.is_telling() && self.undated.is_none() => {
@@ -182,6 +186,7 @@ impl Observer {
         if is_comparison || self.gap.is_some() || !batch.is_empty() {
             self.read(batch, queue)?;
         }
+        self.earliest.clear();
         Ok(())
     }
 
@@ -190,7 +195,8 @@ impl Observer {
             KernelEvent::Reconfigured(Reconfiguration { interface, ..Reconfiguration::default() })
         };
         let mut batch = Batch::new();
-        for (at, input) in inputs {
+        for (Span { since, until: at }, input) in inputs {
+            self.earliest.entry(at).and_modify(|it| *it = since.min(*it)).or_insert(since);
             match input {
                 Input::Kernel(datagram) => {
                     for message in netlink::split(&datagram) {
@@ -444,7 +450,10 @@ impl Observer {
         });
         let is_shut = |port| self.shut.iter().any(|&it| self.router.name_of(it) == Some(port));
         let has_lost_carrier = downed.clone().next().is_some() && !downed.clone().any(is_shut);
-        Observation { since, at, ops, has_new_rules, has_lost_carrier }
+        // Word that nothing has happened is about a moment.
+        let earliest = self.earliest.get(&at).filter(|_| since.is_none() && !ops.is_empty());
+        let span = Span { since: earliest.copied().unwrap_or(at), until: at };
+        Observation { since, span, ops, has_new_rules, has_lost_carrier }
     }
 }
 

@@ -76,6 +76,11 @@ pub(super) fn look_after(route: &KernelRoute) -> Option<Instant> {
     route.expiry.0.map(|it| it + AFTER_EXPIRY)
 }
 
+/// The earliest at which something may have expired that is looked into at this time.
+pub(super) fn expired_since(due: Instant) -> Instant {
+    due.checked_sub(2 * AFTER_EXPIRY).unwrap_or(due)
+}
+
 impl RouterReading {
     pub fn changed_meanwhile(&self) -> BTreeSet<Prefix> {
         let dst =

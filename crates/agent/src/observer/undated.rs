@@ -32,7 +32,8 @@ impl Observer {
     }
 
     pub(super) fn pass_on(&mut self, observation: Observation) {
-        let is_its = |it: &&mut Undated| observation.at >= it.noticed_at || !it.ops.is_empty();
+        let is_its =
+            |it: &&mut Undated| observation.span.until >= it.noticed_at || !it.ops.is_empty();
         if let Some(undated) = self.undated.as_mut().filter(is_its) {
             undated.has_new_rules |= observation.has_new_rules;
             undated

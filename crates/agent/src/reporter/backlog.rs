@@ -13,6 +13,8 @@ pub(super) const MOST_WAITING_OPS: usize = 100_000;
 #[derive(Default)]
 pub struct Observed {
     pub time_us: i64,
+    /// It may have been made up to so much earlier.
+    pub span_us: u32,
     pub ops: Vec<Op>,
     /// Its rules have changed, even if no filter has.
     pub has_new_rules: bool,

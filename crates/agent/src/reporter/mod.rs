@@ -84,6 +84,10 @@ pub struct Reporter {
     least_progress_us: i64,
     /// The time before a rule ended, until the tables that lay under it have been taken too.
     before_end_us: Option<i64>,
+    /// While a change with a span is being reported, the start of that.
+    earliest_us: Option<i64>,
+    /// Progress stays here after such a change, since the next may have been read with it.
+    before_span_us: Option<i64>,
     /// The record is known up to here.
     seq: Seq,
     under_way: BTreeMap<u64, Change>,
@@ -134,6 +138,8 @@ impl Reporter {
             unseen_us: None,
             least_progress_us: i64::MIN,
             before_end_us: None,
+            earliest_us: None,
+            before_span_us: None,
             seq,
             under_way: BTreeMap::new(),
             installed: Seq(0),
@@ -234,7 +240,7 @@ impl Reporter {
             return;
         }
         let UnsentChange {
-            observed: Observed { time_us, mut ops, has_new_rules, has_lost_carrier },
+            observed: Observed { time_us, span_us, mut ops, has_new_rules, has_lost_carrier },
             merged_since_us,
             undated_since_us,
             ..
@@ -242,6 +248,10 @@ impl Reporter {
         let is_merged = merged_since_us.is_some();
         let after_the_last = |it: i64| self.time_us.map_or(it, |last| it.max(last + 1));
         let merged_since_us = merged_since_us.or(undated_since_us.map(after_the_last));
+        let earliest_us =
+            (span_us > 0 && merged_since_us.is_none()).then(|| time_us - i64::from(span_us));
+        self.before_span_us =
+            earliest_us.and(self.before_span_us.or(self.time_us).max(earliest_us.map(|it| it - 1)));
         self.before_end_us =
             self.before_end_us.or(self.time_us).filter(|_| Op::only_end_unmodelled(&ops));
         let time_us =
@@ -275,7 +285,9 @@ impl Reporter {
             self.mirror.handle_lost_carrier(&ops, time_us);
         }
         let reports = self.mirror.handle_written(ops, has_new_rules, time_us);
+        self.earliest_us = earliest_us;
         self.send_reports(reports);
+        self.earliest_us = None;
     }
 
     fn note_local_prefixes(&mut self, ops: &[Op]) {
@@ -298,12 +310,13 @@ impl Reporter {
     pub fn progress(&self) -> Option<SentThrough> {
         let since_us = self.unseen_us.or(self.behind_us);
         let time_us = since_us.map(|since_us| since_us - 1).or(self.time_us)?;
-        let time_us = time_us.min(self.before_end_us.unwrap_or(time_us));
+        let time_us =
+            self.before_end_us.into_iter().chain(self.before_span_us).fold(time_us, i64::min);
         (time_us >= self.least_progress_us).then_some(())?;
         // A refusal would give the `seq` of a report behind the lone one to an earlier report.
         Some(match self.under_way.values().nth(1).filter(|_| self.turn != SeqTurn::Flowing) {
             Some(second) => SentThrough {
-                time_us: second.time_us.map_or(time_us, |it| time_us.min(it - 1)),
+                time_us: second.earliest_us().map_or(time_us, |it| time_us.min(it - 1)),
                 seq: Seq(second.seq.0 - 1),
             },
             None => SentThrough { time_us, seq: self.last_sent() },

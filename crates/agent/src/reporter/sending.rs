@@ -1,7 +1,6 @@
 //! Makes the reports that bring the record to the switch's tables.
 
-use hopcheck_client::Span;
-use hopcheck_model::{Change, Meta, Op, Seq, Tables, limits};
+use hopcheck_model::{Change, Hook, Match, Meta, Op, Seq, Tables, Unmodelled, limits};
 
 use super::{Reporter, SeqTurn};
 use crate::doubts::Doubt;
@@ -11,6 +10,8 @@ use crate::mirror::Reports;
 const PIECE_BYTES: usize = 8 << 20;
 /// A change with no more operations than this isn't weighed.
 const FEW_OPS: usize = 100;
+/// For a change of more routes, one rule covers all packets.
+const MOST_RULES: usize = 1000;
 const UNCHECKED_META: &str = r#"{"unchecked": "the agent didn't see every state of this switch"}"#;
 const UNDATED_META: &str = r#"{"unchecked": "the agent didn't see just when this switch changed"}"#;
 const NEVER_SEEN: &str = r#"{"agent": "a recorded change never showed up on the switch"}"#;
@@ -41,7 +42,7 @@ impl Reporter {
 
     /// Likewise, for just the packets that a change bears on.
     pub(super) fn send_undated(&mut self, since_us: i64, change: &[Op]) {
-        self.send_doubts(since_us, Span::doubts_for(change), ReportKind::Undated);
+        self.send_doubts(since_us, doubts_for(change), ReportKind::Undated);
     }
 
     fn send_doubts(&mut self, since_us: i64, [begin, end]: [Vec<Op>; 2], kind: ReportKind) {
@@ -155,7 +156,9 @@ impl Reporter {
         // The change that takes a link's subnet away also ends its declaration.
         let ending = Tables { local: self.ending_local.clone(), ..Tables::default() };
         let links = [self.mirror.router(), &ending].map(|it| it.link_expectations(&ops));
+        let span_us = self.time_us.zip(self.earliest_us).map_or(0, |(end, start)| end - start);
         self.enqueue(Change {
+            span_us: span_us.try_into().unwrap_or(u32::MAX),
             resync: kind == ReportKind::Resync,
             meta,
             time_us: self.time_us,
@@ -174,4 +177,21 @@ impl Reporter {
             self.turn = SeqTurn::Alone { id, is_looked_up: false };
         }
     }
+}
+
+/// The rules to set at the start of a vague span, and their ends. They cover the states that its change leaves out.
+fn doubts_for(change: &[Op]) -> [Vec<Op>; 2] {
+    let of_route = |op: &Op| {
+        let (vrf, dst) = op.route().filter(|_| change.len() <= MOST_RULES)?;
+        Some((Match::route(vrf, dst), Some(Hook::Route { length: dst.length() })))
+    };
+    let packets: Option<Vec<_>> = change.iter().map(of_route).collect();
+    let rule = |((matching, hook), number): (_, usize)| {
+        let (id, why) = (format!("undated {number}"), "nobody saw just when this changed".into());
+        let rule = Unmodelled { id: id.as_str().into(), matching, hook, why };
+        (Op::SetUnmodelled(rule.into()), Op::DeleteUnmodelled { id: id.into() })
+    };
+    let packets = packets.unwrap_or_else(|| vec![(Match::ANY, None)]);
+    let (begin, end) = packets.into_iter().zip(1..).map(rule).unzip();
+    [begin, end]
 }

@@ -4,6 +4,9 @@
 //! installed before m - e. So a finding that stood for more than 4e held all along some allowed way
 //! from that cut to one with every step up to m + 2e. A finding with no such way is never reported
 //! on these grounds, and one with such a way always is.
+//!
+//! With [spans](crate::spans), m is the latest start in the cut, and only the spans that end by m + 2e must be passed.
+//! Such a way then proves too little for an alarm, so the step is unchecked.
 
 use foldhash::HashSet;
 use hopcheck_engine::{Among, Doubt};
@@ -25,16 +28,13 @@ impl Window<'_> {
     /// `Stale`, if there is one that rests on a stale switch. One with an unsure cycle doesn't count.
     pub(super) fn lasting(&mut self, cut: &Cut, witness: &Violation) -> Result<Violation, Reason> {
         let own = self.steps[self.own];
-        let last_us = self.steps[last_of(cut)].stamp.at_us.max(own.stamp.latest_us());
+        let own_us = if own.stamp.has_span() { own.stamp.at_us } else { own.stamp.latest_us() };
+        let last_us = self.steps[last_of(cut)].stamp.at_us.max(own_us);
         let until_us = last_us + self.review.near_us;
         let unsure = self.review.unknown_in(own.stamp.at_us..until_us);
         let stale: Vec<Doubt> = unsure.map(|(switch, _)| Doubt::all_of(switch)).collect();
         if is_by_stale_switch(own, own.stamp.at_us, self.review) {
             return Err(Reason::Stale);
-        }
-        if self.extent.has_spans {
-            self.is_crowded = true;
-            return Err(Reason::Clock);
         }
         let (mut movers, mut may_have_lasted) =
             (self.movers(cut, witness, Among::ItsHeader), false);
@@ -54,6 +54,10 @@ impl Window<'_> {
                 found = search(&stale);
             }
             match found {
+                Some(_) if self.extent.has_spans => {
+                    self.is_crowded = true;
+                    return Err(Reason::Clock);
+                }
                 Some((firm, true)) => {
                     self.is_crowded = was_crowded;
                     return Ok(firm);
@@ -141,8 +145,9 @@ impl Window<'_> {
             let lacking = || movers.iter().copied().filter(|&index| !cut[index]);
             // No clock says when a later edit was made, but it was no later than the steps after it.
             let last = last_of(&cut);
-            let can_wait =
-                |it: usize| steps[it].stamp.at_us > until_us || it > last && steps[it].is_edit();
+            let can_wait = |it: usize| {
+                steps[it].stamp.span_end_us() > until_us || it > last && steps[it].is_edit()
+            };
             if lacking().all(can_wait) {
                 self.go_before(start);
                 let Some(witness) = self.engine.witness_of(own, &mut new, &standing) else {

@@ -82,6 +82,8 @@ pub struct Trace {
     /// When each sets its clock again, by the time that it is then told, if it does.
     pub remeasures_us: BTreeMap<SwitchId, u64>,
     pub backlog: Backlog,
+    /// Progress stops only at the end of an unsent change's span, since the source has yet to notice it.
+    pub polls: bool,
 }
 
 /// From this time on, every progress report is so late.
@@ -562,8 +564,9 @@ impl Trace {
                     START_US.saturating_add_signed(from_us).clamp(now_us - delay_us, now_us);
                 let made_us = made_us.min(sign_off_us + MARK_EVERY_US);
                 let clock_us = made_us.saturating_add_signed(skew_us.copied().unwrap_or(0));
-                let unsent_us =
-                    lanes[index].iter().take(LOOK_AHEAD).filter_map(|it| it.earliest_us()).min();
+                let noticed_us =
+                    |it: &&Change| if self.polls { it.time_us } else { it.earliest_us() };
+                let unsent_us = lanes[index].iter().take(LOOK_AHEAD).filter_map(noticed_us).min();
                 let time_us = unsent_us.map_or(clock_us, |unsent_us| {
                     let ahead_us = self.skews_end_us.and(skew_us).copied().unwrap_or(0);
                     clock_us.min(START_US.saturating_add_signed(unsent_us - 1 + ahead_us))

@@ -106,8 +106,27 @@ fn a_span_leaves_a_change_unchecked_only_if_some_order_has_a_fault() {
 }
 
 #[test]
+fn spans_that_only_the_clock_error_lets_meet_hide_no_lasting_fault() {
+    let just_after = |it: &mut Change| {
+        (it.time_us, it.span_us, it.at_us) = (Some(150_000), 19_700, Some(151_000));
+    };
+    assert_eq!(told_of([("a", "out"), ("b", "a")], just_after), "safe safe");
+}
+
+#[test]
 fn a_fault_that_no_order_lacks_is_still_an_alarm() {
     assert!(told_of([("b", "a"), ("out", "deny")], |_| {}).starts_with("unsafe"));
+}
+
+/// As when a source polls for what its switch doesn't announce, and goes on reporting progress.
+#[test]
+fn a_span_may_reach_back_behind_its_sources_progress() {
+    let mut trace = scripts::trace(&[], &[("b", "a", 100.0, 301.0), ("a", "out", 200.0, 201.0)]);
+    (trace.changes[0].0.time_us, trace.changes[0].0.span_us) = (Some(300_000), 210_000);
+    trace.polls = true;
+    let log = trace.run(Settings::default());
+    assert_eq!(told(&trace, &log), "safe safe unchecked:b1");
+    assert!(log.statuses.iter().all(|it| it.stale.is_empty() && it.wrong_clocks.is_empty()));
 }
 
 #[test]

@@ -60,6 +60,48 @@ fn a_paused_agent_confirms_no_phantom() {
     assert!(!pair.verdicts().iter().any(|it| has_a_loop(it, "violations")), "{end}");
 }
 
+/// On a busy machine the pause is a long one, and then a rule marks it.
+#[needs("root", "nft", "ping")]
+#[test]
+fn nor_does_one_that_is_paused_for_less_than_the_longest_wait() {
+    let pair = with_scripts([TO_R2, ""]);
+    for _ in 0..5 {
+        pair.signal("r1", "agent", Signal::SIGSTOP);
+        pair.sh("r1", "ip route del 10.9.0.0/24");
+        pair.sh("r2", TO_R1);
+        // The pause itself is the fault, and the phantom has to outlast the clock error.
+        std::thread::sleep(std::time::Duration::from_millis(8));
+        pair.signal("r1", "agent", Signal::SIGCONT);
+        let seq = pair.seq_of("r2");
+        pair.sh("r2", "ip route replace prohibit 10.9.0.0/16");
+        eventually("r2 has reported", || (pair.seq_of("r2") > seq).then_some(()));
+        pair.until_all_is_reported();
+        pair.sh("r1", TO_R2);
+        pair.until_all_is_reported();
+    }
+    assert_eq!(pair.verdicts().into_iter().find(|it| has_a_loop(it, "violations")), None);
+}
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn a_gateway_may_have_failed_at_any_time_since_the_last_poll() {
+    let pair = with_scripts([TO_R2, ""]);
+    pair.until_all_is_reported();
+    let before = pair.seq();
+    pair.sh(
+        "r1",
+        "ip neigh replace 10.2.1.2 nud failed $(ip route get 10.2.1.2 | grep -o 'dev [^ ]*')",
+    );
+    let report = eventually("it is doubted", || {
+        let changes = pair.cluster.run("history", &["--switch", "r1"], "").json();
+        changes
+            .into_iter()
+            .filter(|it| it["seq"].as_u64() > Some(before))
+            .min_by_key(|it| it["seq"].as_u64())
+    });
+    assert!(report["span_us"].as_u64() >= Some(200_000) || is_undated(&report), "{report}");
+}
+
 #[needs("root", "nft", "ping")]
 #[test]
 fn it_doubts_only_what_changed_and_a_loop_that_still_stands_is_firm() {

@@ -1,5 +1,6 @@
 //! An observed write counts from when its switch made it, as nearly as the proxy can tell.
 
+use hopcheck_proxy::gnmi::Notification;
 use hopcheck_proxy::p4::UpdateKind::Modify;
 use nix::sys::signal::Signal;
 use serde_json::Value;
@@ -41,6 +42,49 @@ fn a_slow_answer_confirms_no_phantom() {
         watched(&lab).into_iter().find(is_its_end)
     });
     assert!(!watched(&lab).iter().any(finds_a_loop), "{end}");
+}
+
+#[test]
+fn nor_does_one_that_takes_less_than_the_longest_wait() {
+    let (lab, controller) = lab("");
+    let reroute = |device, port| controller.codes(device, &[(Modify, route(RACK2, port))]);
+    for _ in 0..5 {
+        std::thread::scope(|scope| {
+            let stall = lab.switches.stall_answers(TOR1);
+            scope.spawn(|| reroute(TOR1, "up2"));
+            while !stall.has_caught_one() {
+                std::thread::yield_now();
+            }
+            assert_eq!(reroute(SPINE1, "t1"), [Code::Ok]);
+            // The delay itself is the fault, and the phantom has to outlast the clock error.
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        });
+        assert_eq!([reroute(SPINE1, "t2"), reroute(TOR1, "up1")], [[Code::Ok]; 2]);
+        lab.agrees();
+    }
+    assert_eq!(watched(&lab).into_iter().find(finds_a_loop), None);
+}
+
+#[test]
+fn a_port_may_have_changed_at_any_time_since_its_notifications_timestamp() {
+    for mode in ["observe", "enforce"] {
+        let mut lab = Lab::with_gnmi(&["up1", "up2", "h", "t1", "t2"]);
+        let _controller = lab.program(&format!("mode = '{mode}'"));
+        let mut is_up = true;
+        // A proxy that has just been held up gives no time at all.
+        let (report, made_us) = eventually("a report has a time", || {
+            is_up = !is_up;
+            let mut news = Notification::of_port("up2", is_up);
+            news.timestamp_ns -= 300_000_000;
+            let made_us = news.timestamp_ns / 1000;
+            lab.switches.publish(news);
+            lab.agrees_on(TOR1, "the news", |it| it.down.contains("up2") != is_up);
+            let report = super::changes_after(&lab.cluster, "tor1", 0).pop()?;
+            report["time_us"].is_i64().then_some((report, made_us))
+        });
+        let [time_us, span_us] = ["time_us", "span_us"].map(|it| report[it].as_i64().unwrap_or(0));
+        assert!(time_us - span_us < made_us + 100_000, "{report}");
+    }
 }
 
 #[test]
