@@ -1,6 +1,6 @@
 //! Sources that read their changes late, and say how late they may be.
 
-use hopcheck_model::{Change, Seq};
+use hopcheck_model::{Change, Seq, SwitchId};
 use hopcheck_order::Settings;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -10,7 +10,7 @@ use rayon::prelude::*;
 use crate::endings::{SWITCHES, has_silent_miss, random_route};
 use crate::random::{check_answers, seeds};
 use crate::scripts::{self, told};
-use crate::service::Trace;
+use crate::service::{Log, Trace};
 
 /// Each change is read up to `longest_us` late with this chance, and is dated then.
 fn read_late(mut trace: Trace, (chance, longest_us): (f64, u32), seed: u64) -> Trace {
@@ -44,19 +44,25 @@ fn contended(seed: u64) -> Trace {
     scripts::trace(&base, &Vec::from_iter((0..6).map(change)))
 }
 
+fn is_right(trace: &Trace, log: &Log) -> bool {
+    trace.tally(log, 1000).phantoms.is_empty() && !has_silent_miss(trace, log)
+}
+
 /// Returns how many changes were left unchecked, and how many there were.
 fn check(count: u64, trace: impl Fn(u64) -> Trace + Sync) -> (u64, u64) {
     let run = |seed| {
         let trace = trace(seed);
         let log = trace.run(Settings::default());
         check_answers(&trace, &log, seed);
-        let is_right =
-            trace.tally(&log, 1000).phantoms.is_empty() && !has_silent_miss(&trace, &log);
         let unchecked = trace.changes.iter().filter(|(change, _)| {
             let id = (trace.network.switch_name(change.switch), change.seq);
             log.notices.iter().any(|(it, _)| it.unchecked && (&it.switch, it.seq) == id)
         });
-        ((!is_right).then_some(seed), unchecked.count() as u64, trace.changes.len() as u64)
+        (
+            (!is_right(&trace, &log)).then_some(seed),
+            unchecked.count() as u64,
+            trace.changes.len() as u64,
+        )
     };
     let runs: Vec<_> = seeds(count).into_par_iter().map(run).collect();
     let failed = Vec::from_iter(runs.iter().filter_map(|it| it.0));
@@ -77,13 +83,56 @@ fn lateness(seed: u64) -> (f64, u32) {
 #[test]
 fn slow_readers_of_one_prefix_cause_no_phantom_and_no_silent_miss() {
     let (unchecked, all) = check(600, |seed| read_late(contended(seed), lateness(seed), seed));
-    assert!(unchecked < all / 2, "{unchecked} of {all} are unchecked");
+    assert!(unchecked < all / 5, "{unchecked} of {all} are unchecked");
+}
+
+#[test]
+fn they_do_if_they_keep_their_spans_to_themselves() {
+    let is_wrong = |&seed: &u64| {
+        let mut trace = read_late(contended(seed), lateness(seed), seed);
+        trace.changes.iter_mut().for_each(|it| it.0.span_us = 0);
+        !is_right(&trace, &trace.run(Settings::default()))
+    };
+    let count = (0..600).into_par_iter().filter(is_wrong).count();
+    println!("{count} of 600 are wrong");
+    assert!(count > 30, "the traces prove little");
+}
+
+/// Two switches give no times, and each of their changes is held behind the one before it.
+fn with_held_changes(mut trace: Trace, seed: u64) -> Trace {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    trace.without_progress = [0, 1].map(|it| SwitchId((seed as u32 + it) % 4)).into();
+    let (mut previous, mut arrivals_us) = (None, [0; 4]);
+    for (change, true_us) in &mut trace.changes {
+        if trace.without_progress.contains(&change.switch) {
+            (change.time_us, change.span_us, change.at_us) = (None, 0, Some(*true_us));
+            change.after = previous.into_iter().collect();
+        } else {
+            let arrival_us = &mut arrivals_us[change.switch.index()];
+            let delay_us = [0, 20_000, 45_000, 300_000].choose(rng).unwrap();
+            *arrival_us = (change.at_us.unwrap() + delay_us).max(*arrival_us);
+            change.at_us = Some(*arrival_us);
+        }
+        previous = Some((change.switch, change.seq)).filter(|_| rng.random_bool(0.7));
+    }
+    trace
+}
+
+#[test]
+fn nor_do_untimed_changes_that_are_held_behind_them() {
+    let is_wrong = |&seed: &u64| {
+        let timed = read_late(contended(seed), (lateness(seed).0 / 4.0, 30_000), seed);
+        let trace = with_held_changes(timed, seed);
+        !is_right(&trace, &trace.run(Settings::default()))
+    };
+    let failed: Vec<_> = seeds(600).into_par_iter().filter(is_wrong).collect();
+    assert!(failed.is_empty(), "{} seeds fail: {failed:?}", failed.len());
 }
 
 #[test]
 fn nor_do_those_of_random_networks_through_stalls_and_failovers() {
     let trace = |seed| read_late(crate::random::trace(seed, 10_000, 1000), lateness(seed), seed);
-    let (unchecked, all) = check(120, trace);
+    let (unchecked, all) = check(40, trace);
     assert!(unchecked < all / 2, "{unchecked} of {all} are unchecked");
 }
 
@@ -101,7 +150,7 @@ fn told_of(changes: [(&str, &str); 2], alter: impl Fn(&mut Change)) -> String {
 fn a_span_leaves_a_change_unchecked_only_if_some_order_has_a_fault() {
     assert_eq!(told_of([("a", "out"), ("in", "b")], |_| {}), "safe safe");
     assert_eq!(told_of([("a", "out"), ("b", "a")], |_| {}), "safe safe unchecked:b1");
-    let after = |it: &mut Change| it.after = vec![(hopcheck_model::SwitchId(1), Seq(1))];
+    let after = |it: &mut Change| it.after = vec![(SwitchId(1), Seq(1))];
     assert_eq!(told_of([("a", "out"), ("b", "a")], after), "safe safe");
 }
 

@@ -3,6 +3,7 @@
 use super::messages::started;
 use super::pair::{Pair, SELDOM, is_undated};
 use crate::harness::eventually;
+use crate::proxy::changes_after;
 use hopcheck_needs::needs;
 use nix::sys::signal::Signal;
 use serde_json::Value;
@@ -93,11 +94,7 @@ fn a_gateway_may_have_failed_at_any_time_since_the_last_poll() {
         "ip neigh replace 10.2.1.2 nud failed $(ip route get 10.2.1.2 | grep -o 'dev [^ ]*')",
     );
     let report = eventually("it is doubted", || {
-        let changes = pair.cluster.run("history", &["--switch", "r1"], "").json();
-        changes
-            .into_iter()
-            .filter(|it| it["seq"].as_u64() > Some(before))
-            .min_by_key(|it| it["seq"].as_u64())
+        changes_after(&pair.cluster, "r1", before).into_iter().next()
     });
     assert!(report["span_us"].as_u64() >= Some(200_000) || is_undated(&report), "{report}");
 }

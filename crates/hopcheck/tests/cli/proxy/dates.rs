@@ -102,12 +102,13 @@ fn a_report_that_arrives_late_has_the_time_of_its_write() {
 }
 
 #[test]
-fn a_safe_change_that_may_have_ended_a_loop_before_a_slow_answer_is_unchecked() {
+fn a_write_whose_loop_may_have_ended_before_its_slow_answer_is_unchecked() {
     let (lab, controller) = lab("");
     let reroute = |device, port| controller.codes(device, &[(Modify, route(RACK2, port))]);
     assert_eq!([reroute(TOR1, "up2"), reroute(SPINE1, "t1")], [[Code::Ok]; 2]);
     lab.agrees();
-    let before = lab.cluster.run("cut", &[], "").json()[0]["seqs"]["spine1"].as_u64();
+    let seqs = lab.cluster.run("cut", &[], "").json()[0]["seqs"].clone();
+    let before = seqs["spine1"].as_u64();
     std::thread::scope(|scope| {
         let stall = lab.switches.stall_answers(TOR1);
         scope.spawn(|| reroute(TOR1, "up1"));
@@ -120,7 +121,8 @@ fn a_safe_change_that_may_have_ended_a_loop_before_a_slow_answer_is_unchecked() 
         std::thread::sleep(std::time::Duration::from_millis(100));
     });
     eventually("watch says so", || {
-        let is_it = |it: &Value| it["switch"] == "spine1" && it["seq"].as_u64() > before;
+        let is_it =
+            |it: &Value| it["switch"] == "tor1" && it["seq"].as_u64() > seqs["tor1"].as_u64();
         watched(&lab).into_iter().find(|it| is_it(it) && it["unchecked"] == true)
     });
 }
