@@ -16,7 +16,12 @@ use crate::names::Names;
 use crate::record::Record;
 
 /// Call this before the switch is first read.
-pub fn follow(mut target: Target, record: Arc<Record>, names: Names, delay: Duration) -> impl Future<Output = ()> {
+pub fn follow(
+    mut target: Target,
+    record: Arc<Record>,
+    names: Names,
+    delay: Duration,
+) -> impl Future<Output = ()> {
     let (switch, mut edits) = (record.switch.clone(), record.cluster.edits());
     let report = move |interfaces: &Interfaces, span| {
         let names = Names { network: record.cluster.network(), ..names.clone() };

@@ -39,6 +39,25 @@ fn a_brief_fault_during_a_reading_is_reported_at_its_own_time() {
 }
 
 #[test]
+fn progress_stays_before_a_span_and_never_goes_back_for_one() {
+    let mut scene = Scene::new();
+    observe_at(&mut scene, 10_000, Vec::new());
+    // The second is read with the first, and the third is found by a poll.
+    for (number, time_us, earliest_us) in
+        [(1, 40_000, 12_000), (2, 41_000, 12_000), (3, 50_000, 5000)]
+    {
+        let (span_us, ops) = ((time_us - earliest_us) as u32, vec![added(number)]);
+        scene.reporter.handle_observed(Observed { time_us, span_us, ops, ..Observed::default() });
+        scene.settle();
+        assert_eq!(scene.log.last().unwrap().earliest_us(), Some(earliest_us));
+        assert_eq!(scene.reporter.progress().unwrap().time_us, 11_999);
+    }
+    observe_at(&mut scene, 60_000, Vec::new());
+    scene.settle();
+    assert_eq!(scene.reporter.progress().unwrap().time_us, 60_000);
+}
+
+#[test]
 fn each_resync_ends_the_local_prefixes_that_a_restore_may_have_brought_back() {
     let (mut scene, end) = (Scene::new(), Op::DeleteLocal { id: "default 10.0.0.9/32".into() });
     scene.write(end.clone());

@@ -94,7 +94,7 @@ impl Scene {
             time_us: self.now_us,
             ops,
             has_new_rules,
-            has_lost_carrier: false,
+            ..Observed::default()
         });
     }
 
