@@ -29,7 +29,7 @@ pub enum Timing {
     /// Untimed, and passed by the gate. The gate has seen to the blind spots and its answer says to
     /// install the step, so the verdict is that of the cut, and is never weighed.
     Gated,
-    /// The switch's own clock, but the cut has later steps that can't be taken back: they had no
+    /// The switch's own clock, or a held step's arrival, but the cut has later steps that can't be taken back: they had no
     /// stamp, or a shorter rewind window let them go. The step's own past can't be judged again.
     BeforeHistory,
     /// The switch's own clock, for a resync that may have taken the `seq` of a lost report.

@@ -209,8 +209,12 @@ impl Stamper {
         own.for_each(|(switch, seq)| self.remember(switch, seq, at_us));
         self.untimed_us = self.untimed_us.max(at_us);
         let behind_us = self.frontier_us - at_us;
-        let timing = if behind_us > 0 { Timing::Held } else { Timing::Untimed };
-        Some(Stamp { at_us, behind_us, timing, unchecked: behind_us > self.settings.rewind_us })
+        let timing = match behind_us {
+            0 => Timing::Untimed,
+            _ if behind_us > self.settings.rewind_us => Timing::BeforeHistory,
+            _ => Timing::Held,
+        };
+        Some(Stamp { at_us, behind_us, timing, unchecked: false })
     }
 
     /// `None` if the step gets no stamp.

@@ -13,9 +13,9 @@ use hopcheck_client::{
 };
 use hopcheck_model::{Network, Outcome, Seq, Tables, Verdict, json};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinSet;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{MissedTickBehavior, sleep};
 
 use crate::Console;
 use crate::record::{Progress, Record};
@@ -24,6 +24,9 @@ use crate::record::{Progress, Record};
 const QUESTIONS_AT_ONCE: usize = 32;
 /// Well within the 50 ms after which a cluster, by default, takes a source to be stale.
 const PROGRESS_EVERY: Duration = Duration::from_millis(20);
+/// The gate waits for progress from after a write came. So more is sent just after one, at pauses that double
+/// from this for each switch.
+const FIRST_PAUSE_PER_SWITCH: Duration = Duration::from_micros(20);
 
 /// It gets `None` for a report that is held, which only a resync will release.
 type OnAnswer = Box<dyn FnOnce(Option<Verdict>) + Send>;
@@ -44,6 +47,7 @@ pub struct Cluster {
     unanswered: Arc<Mutex<Numbered<OnAnswer>>>,
     /// The reports that may yet get a position.
     unplaced: watch::Sender<BTreeSet<u64>>,
+    has_gated: Notify,
 }
 
 impl Cluster {
@@ -97,6 +101,7 @@ impl Cluster {
             gate,
             unanswered,
             unplaced,
+            has_gated: Notify::new(),
         };
         (cluster.into(), async move { Ok(drivers.join_next().await.expect("there are two")??) })
     }
@@ -180,6 +185,7 @@ impl Cluster {
         let id = self.unanswered.lock().push(Box::new(on_answer));
         self.unplaced.send_if_modified(|it| !is_gated && it.insert(id));
         if is_gated { &self.gate } else { &self.reports }.send(id, line);
+        is_gated.then(|| self.has_gated.notify_one());
     }
 
     /// Waits until the gate can see the reports so far. One with a time first waits for its turn.
@@ -192,7 +198,7 @@ impl Cluster {
     pub async fn report_progress(&self, records: &[Arc<Record>]) -> anyhow::Result<()> {
         let measure = async {
             loop {
-                tokio::time::sleep(ClusterClock::MEASURE_EVERY).await;
+                sleep(ClusterClock::MEASURE_EVERY).await;
                 let new = ClusterClock::measure(&self.client).await;
                 new.into_iter().for_each(|it| self.clock.lock().get_or_insert(it).correct(it));
             }
@@ -200,8 +206,17 @@ impl Cluster {
         let report = async {
             let mut ticks = tokio::time::interval(PROGRESS_EVERY);
             ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            let first_pause = (FIRST_PAUSE_PER_SWITCH * records.len() as u32).max(Duration::from_millis(1));
+            let mut pause = PROGRESS_EVERY;
             loop {
-                ticks.tick().await;
+                tokio::select! {
+                    _ = ticks.tick() => {}
+                    () = sleep(pause), if pause < PROGRESS_EVERY => pause *= 2,
+                    () = self.has_gated.notified(), if first_pause < PROGRESS_EVERY => {
+                        pause = first_pause;
+                        sleep(pause).await;
+                    }
+                }
                 let Some(clock) = *self.clock.lock() else { continue };
                 for record in records {
                     if let Some(Progress { at, before_us, seq, lag }) = record.poll_progress() {
