@@ -206,7 +206,8 @@ impl Cluster {
         let report = async {
             let mut ticks = tokio::time::interval(PROGRESS_EVERY);
             ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-            let first_pause = (FIRST_PAUSE_PER_SWITCH * records.len() as u32).max(Duration::from_millis(1));
+            let first_pause =
+                (FIRST_PAUSE_PER_SWITCH * records.len() as u32).max(Duration::from_millis(1));
             let mut pause = PROGRESS_EVERY;
             loop {
                 tokio::select! {

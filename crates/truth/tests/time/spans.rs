@@ -131,12 +131,16 @@ fn nor_do_untimed_changes_that_are_held_behind_them() {
 
 #[test]
 fn one_that_is_held_for_longer_than_the_rewind_window_is_unchecked() {
-    let changes = [("idle", "deny", 50.0, 2500.0), ("b", "a", 100.0, 100.0), ("a", "out", 2000.0, 2001.0)];
+    let changes =
+        [("idle", "deny", 50.0, 2500.0), ("b", "a", 100.0, 100.0), ("a", "out", 2000.0, 2001.0)];
     let mut trace = scripts::trace(&[], &changes);
     (trace.changes[1].0.time_us, trace.changes[1].0.after) = (None, vec![(SwitchId(4), Seq(1))]);
     trace.without_progress = vec![SwitchId(2)];
     let told = told(&trace, &trace.run(Settings::new(1000, 50, 1)));
-    assert!(told.starts_with("safe+unchecked safe safe") && told.contains("unchecked:b1"), "{told}");
+    assert!(
+        told.starts_with("safe+unchecked safe safe") && told.contains("unchecked:b1"),
+        "{told}"
+    );
 }
 
 #[test]
