@@ -1,5 +1,6 @@
 //! Sources that read their changes late, and say how late they may be.
 
+use hopcheck_model::json::Json;
 use hopcheck_model::{Change, Seq, SwitchId};
 use hopcheck_order::Settings;
 use rand::seq::IndexedRandom;
@@ -46,6 +47,14 @@ fn contended(seed: u64) -> Trace {
 
 fn is_right(trace: &Trace, log: &Log) -> bool {
     trace.tally(log, 1000).phantoms.is_empty() && !has_silent_miss(trace, log)
+}
+
+fn story(trace: &Trace, log: &Log) -> String {
+    let line = |(change, true_us): &(Change, u64)| {
+        format!("{true_us}: {} {:?}\n", Json(&trace.network, change), log.find(change).stamp)
+    };
+    let lines = String::from_iter(trace.changes.iter().map(line));
+    format!("{lines}{}\n{:?}", told(trace, log), trace.tally(log, 1000))
 }
 
 /// Returns how many changes were left unchecked, and how many there were.
@@ -120,13 +129,14 @@ fn with_held_changes(mut trace: Trace, seed: u64) -> Trace {
 
 #[test]
 fn nor_do_untimed_changes_that_are_held_behind_them() {
-    let is_wrong = |&seed: &u64| {
+    let flaw = |seed| {
         let timed = read_late(contended(seed), (lateness(seed).0 / 4.0, 30_000), seed);
         let trace = with_held_changes(timed, seed);
-        !is_right(&trace, &trace.run(Settings::default()))
+        let log = trace.run(Settings::default());
+        (!is_right(&trace, &log)).then(|| format!("seed {seed}:\n{}", story(&trace, &log)))
     };
-    let failed: Vec<_> = seeds(600).into_par_iter().filter(is_wrong).collect();
-    assert!(failed.is_empty(), "{} seeds fail: {failed:?}", failed.len());
+    let flaws: Vec<_> = seeds(600).into_par_iter().filter_map(flaw).collect();
+    assert!(flaws.is_empty(), "{}", flaws.join("\n"));
 }
 
 #[test]
