@@ -15,6 +15,8 @@ pub(crate) struct Stamper {
     history_begins_us: u64,
     /// No untimed step is dated later.
     untimed_us: u64,
+    /// No span goes past this time.
+    spans_end_us: u64,
     recent: Recent,
     /// An earlier leader's frontier, until its recent stamps have been read back.
     unrecalled_us: u64,
@@ -68,6 +70,7 @@ impl Stamper {
             frontier_us: 0,
             history_begins_us: 0,
             untimed_us: 0,
+            spans_end_us: 0,
             recent,
             unrecalled_us: 0,
         }
@@ -77,6 +80,7 @@ impl Stamper {
     pub fn resume(&mut self, last: Stamp) {
         (self.frontier_us, self.unrecalled_us) = (last.as_of_us(), last.as_of_us());
         self.untimed_us = last.as_of_us();
+        self.spans_end_us = last.as_of_us() + self.settings.max_wait_us;
     }
 
     /// An earlier leader's last step had no stamp, so it may have been as late as this.
@@ -112,6 +116,7 @@ impl Stamper {
             (self.frontier_us, self.history_begins_us) =
                 (sources.clock.reached_us(), sources.clock.reached_us());
             self.untimed_us = self.untimed_us.min(self.frontier_us);
+            self.spans_end_us = self.spans_end_us.min(self.frontier_us);
             self.recent.take_back(self.frontier_us);
         }
     }
@@ -173,6 +178,7 @@ impl Stamper {
         // A rewind looks back for spans only by the longest wait. A longer one is found by the log's time.
         let is_long = span_us > self.settings.max_wait_us || timing == Timing::BeforeHistory;
         self.frontier_us = self.frontier_us.max(at_us + if is_long { span_us } else { 0 });
+        self.spans_end_us = self.spans_end_us.max(at_us + span_us);
         let behind_us = self.frontier_us - at_us;
         self.remember(report.switch, report.seq, at_us);
         Some(Stamp { at_us, behind_us, timing, unchecked: age_us > self.settings.rewind_us })
@@ -201,16 +207,19 @@ impl Stamper {
     ) -> Option<Stamp> {
         self.begin_step(sources)?;
         let own = changes.iter().map(|it| (it.switch, it.seq));
-        if !(self.history_begins_us..self.frontier_us).contains(&came_us) {
+        // A report may have come after it, though its span begins earlier.
+        let passed_us = self.frontier_us.max(self.spans_end_us.min(now_us));
+        if !(self.history_begins_us..passed_us).contains(&came_us) {
             return self.stamp_untimed(own, came_us.min(now_us), sources);
         }
         let named = changes.iter().flat_map(|it| it.after.iter().copied());
         let at_us = came_us.max(self.followed_us(own.clone().chain(named)));
         own.for_each(|(switch, seq)| self.remember(switch, seq, at_us));
         self.untimed_us = self.untimed_us.max(at_us);
+        self.frontier_us = self.frontier_us.max(at_us);
         let behind_us = self.frontier_us - at_us;
         let timing = match behind_us {
-            0 => Timing::Untimed,
+            0 if at_us >= passed_us => Timing::Untimed,
             _ if behind_us > self.settings.rewind_us => Timing::BeforeHistory,
             _ => Timing::Held,
         };

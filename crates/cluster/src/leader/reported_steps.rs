@@ -36,6 +36,8 @@ struct Reported {
     early_us: Option<u64>,
     /// What dates a step, however long it waits.
     came_us: u64,
+    /// It has waited for a change that may be timed.
+    keeps_date: bool,
 }
 
 impl ReportedSteps {
@@ -62,6 +64,7 @@ impl ReportedSteps {
             step,
             early_us: None,
             came_us,
+            keeps_date: false,
         });
     }
 
@@ -76,6 +79,7 @@ impl ReportedSteps {
             footprint: None,
             early_us: None,
             came_us: u64::MAX,
+            keeps_date: false,
         });
         None
     }
@@ -119,7 +123,7 @@ impl Leader {
     fn go_through_reported_steps(&mut self) -> bool {
         let all = std::mem::take(&mut self.gating.reported_steps).waiting;
         let count = all.len();
-        for reported in all {
+        for mut reported in all {
             self.take_sequenced();
             let changes = &reported.step.changes;
             let is_kept_off = !self.can_place() && self.has_base()
@@ -131,6 +135,7 @@ impl Leader {
             }
             match self.sequencer.can_place(changes) {
                 Err((_, Obstacle::Waits(wait))) if reported.footprint.is_some() => {
+                    reported.keeps_date |= self.sequencer.may_be_timed(wait.switch);
                     match self.is_imminent(wait) {
                         true => self.gating.reported_steps.push(reported),
                         false => self.gating.reported_steps.waiting.push_back(reported),
@@ -147,7 +152,10 @@ impl Leader {
         self.sequencer.has_taken(switch, seq) && self.sequencer.waits_for(switch, seq).is_none()
     }
 
-    fn take_reported(&mut self, Reported { senders, mut step, footprint, came_us, .. }: Reported) {
+    fn take_reported(
+        &mut self,
+        Reported { senders, mut step, footprint, came_us, keeps_date, .. }: Reported,
+    ) {
         let earlier = senders.iter().find_map(|it| self.gating.gate.memory.refusal(it.1));
         let is_used = |it: &Change| self.sequencer.has_taken(it.switch, it.seq);
         if earlier.is_none() && (footprint.is_none() || step.changes.iter().all(is_used)) {
@@ -167,7 +175,7 @@ impl Leader {
         self.take_decided();
         let (position, stamp) = self
             .sequencer
-            .place_waited(&step.changes, came_us, self.now_us)
+            .place_waited(&step.changes, (came_us, keeps_date), self.now_us)
             .expect("nothing is in its way");
         step.expect = self.waived_for(&step);
         let waiters = senders.into_iter().map(|(tag, _)| tag).zip(0..).collect();

@@ -20,12 +20,14 @@ struct Scene {
     delays_us: [u64; 4],
     /// How fast s2's clock is, if it reports a route at every tick.
     churn_us: Option<u64>,
+    signed_off: Option<SwitchId>,
 }
 
 impl Scene {
     fn new() -> Self {
         let (world, delays_us) = (ring_world(), [0, 0, 0, LAG_US]);
-        let mut scene = Self { world, reports: Vec::new(), delays_us, churn_us: None };
+        let mut scene =
+            Self { world, reports: Vec::new(), delays_us, churn_us: None, signed_off: None };
         scene.world.ticks(SECOND);
         scene.ticks(SECOND);
         scene
@@ -57,10 +59,18 @@ impl Scene {
                 let made = own.filter(|it| it.time_us <= Some(time_us as i64));
                 Progress::new(switch, time_us, made.map(|it| it.seq).max().unwrap_or_default())
             };
-            let all = (0..).zip(self.delays_us).map(progress).collect();
+            let all = (0..).zip(self.delays_us).map(progress);
+            let all = all.filter(|it| Some(it.switch) != self.signed_off).collect();
             self.world.leader.handle_gateway(GATEWAY, ToLeader::Progress(all));
             self.world.tick();
         }
+    }
+
+    fn sign_off(&mut self, switch: u32) {
+        let last = Progress::new(SwitchId(switch), self.now_us(), Seq(0));
+        let all = vec![Progress { sign_off: true, ..last }];
+        self.world.leader.handle_gateway(GATEWAY, ToLeader::Progress(all));
+        self.signed_off = Some(last.switch);
     }
 
     /// Sends the change in this way, and returns its ticket.
@@ -166,6 +176,21 @@ fn or_if_the_hold_is_long() {
     let (away, back) = (route(0, 1, PREFIX, "host"), route(1, 1, PREFIX, "left"));
     assert!(!has_alarm_in_a_long_hold(away.clone(), back.clone()), "a phantom");
     assert!(has_alarm_in_a_long_hold(back, away), "a hidden loop");
+}
+
+#[test]
+fn one_that_is_held_behind_an_untimed_change_casts_no_doubt() {
+    let mut scene = Scene::new();
+    scene.send(
+        "report",
+        Change { after: vec![(SwitchId(3), Seq(1))], ..route(0, 1, PREFIX, "host") },
+    );
+    scene.sign_off(3);
+    let ticket = scene.send("report", route(1, 1, PREFIX, "left"));
+    scene.ticks(SECOND);
+    scene.send("report", route(3, 1, "10.0.8.0/24", "host"));
+    assert_eq!(scene.alarms(), (true, Vec::new()));
+    assert_eq!(scene.world.verdict(ticket).result, Outcome::Unsafe);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{Change, Footprint, KeyRange, Position, SwitchId};
+use hopcheck_model::{Change, Footprint, KeyRange, Position, Seq, SwitchId};
 
 use super::Sequencer;
 use crate::coverage::{MOST_RANGES, just_before};
@@ -12,6 +12,8 @@ use crate::{Coverage, GapPage, Reached};
 const STORE_EVERY_US: u64 = 250_000;
 /// How far progress may be ahead of a report that it counts.
 const OVERTAKING_US: u64 = 2_000_000;
+/// A hold is followed through so many switches. Past that, an alarm that lacks its change is withdrawn afterwards.
+const LONGEST_CHAIN: usize = 16;
 
 #[derive(Debug, Default)]
 pub(super) struct Seen {
@@ -197,13 +199,22 @@ impl<T> Sequencer<T> {
         lacked_us.filter(|_| !self.is_vouched_for(switch)).chain(self.covered_us(switch)).min()
     }
 
-    /// The last moment before a held untimed change, which will keep the date of its arrival. Behind a missing
-    /// `seq`, a switch that is no source is only a blind spot.
+    /// The last moment before an untimed change that is held behind a source's, and so will keep the date of
+    /// its arrival.
     fn held_untimed_us(&self, switch: SwitchId) -> Option<u64> {
-        let first = self.holds.queue(switch).next().filter(|it| it.moment.is_none())?;
-        let is_source = self.sources.reported_until_us(switch).is_some();
-        (is_source || first.change.seq <= self.holds.received(switch))
-            .then(|| first.came_us.saturating_sub(1))
+        let first_of = |switch| self.holds.queue(switch).next();
+        let own = first_of(switch).filter(|it| it.moment.is_none())?;
+        let mut next = &own.change;
+        for _ in 0..LONGEST_CHAIN {
+            let previous = (next.switch, Seq(next.seq.0 - 1));
+            let all = next.after.iter().copied().chain([previous]);
+            let mut awaited = all.filter(|&(it, seq)| seq > self.holds.placed(it)).map(|it| it.0);
+            if awaited.clone().any(|it| self.may_be_timed(it)) {
+                return Some(own.came_us.saturating_sub(1));
+            }
+            next = &first_of(awaited.find(|&it| it != next.switch)?)?.change;
+        }
+        None
     }
 
     /// The switches for which one of those two is before this time, each with it, in order.

@@ -135,7 +135,7 @@ fn nor_do_untimed_changes_that_are_held_behind_them() {
         let log = trace.run(Settings::default());
         (!is_right(&trace, &log)).then(|| format!("seed {seed}:\n{}", story(&trace, &log)))
     };
-    let flaws: Vec<_> = seeds(600).into_par_iter().filter_map(flaw).collect();
+    let flaws: Vec<_> = seeds(600).into_par_iter().chain([10321, 12128]).filter_map(flaw).collect();
     assert!(flaws.is_empty(), "{}", flaws.join("\n"));
 }
 
