@@ -45,13 +45,19 @@ Holding progress at the last poll would prevent that, and keep every agent stale
 
 ## Held changes
 
-One that others have passed is stamped `Held`, at its arrival, and is then a late report like any other. While it is held, reviews take its switch to be known only until that arrival.
-Behind a missing `seq`, a switch that is no source stays a mere blind spot, since the verdict of a report is that of its cut. An alarm that its change disproves is withdrawn.
+One that has waited for a timed change, and that others have passed, is stamped `Held`, at its arrival. It is then a late report like any other. While it is held, reviews take its switch to be known only until that arrival.
+
+Two guesses were wrong:
+
+- I let every held change keep its arrival. Another model's run of the promise check then had about 3,000 `unknown`s for untimed changes that nothing timed bore on. Among untimed changes,
+  positions are the order by definition. So a hold behind an untimed change, or by the gate's reservation, ends as it did before: the change counts from its release.
+- I took a later position for a later arrival. In 2 of 12,000 random stories a held change lay inside the span of a report that was placed first, and a loop was blamed on the wrong one. Such a change is now `Held` too.
 
 ## The gate
 
 The watermark isn't enough to wait for. A source that joins late and lags steadily by 40 ms never reaches it, and is never stale. So a question waits for the slowest source that isn't stale.
 That is worked out only when a question asks, and again only once that source has moved. Without sources nothing waits.
+The proxy reports every 20 ms, which would have held each enforced write for as long. So it also reports just after it has sent one.
 
 ## Lag
 
@@ -59,7 +65,10 @@ The log can't tell a healthy gNMI switch from one that is behind, so its source 
 
 ## Tests
 
-`crates/truth/tests/time/spans.rs` reads random changes up to 150 ms late, and holds the alarms against the true order. @NUMBERS@
+`crates/truth/tests/time/spans.rs` reads random changes up to 150 ms late, and holds the alarms against the true order. Of 600 stories of six changes to one prefix, 53 have a phantom or a silent miss
+if the spans are left out. With them, none of 12,600 has. Their spans overlap on purpose, and 417 of the 3,600 changes are `unchecked`.
+
+The looks cost an idle agent 11 ms of processor time a second: 44 ms, where 0.8.0 took 34. That was one run each, of a development build against a release build, on a busy machine.
 
 ## Two rows that have no fix
 
