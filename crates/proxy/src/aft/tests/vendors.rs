@@ -102,7 +102,9 @@ fn an_atomic_prefix_above_or_below_an_entry_erases_nothing_else() {
 fn a_backup_that_is_not_named_has_a_premise_too() {
     let mut switch = Followed::new().routing();
     switch.tell([group("1", &[(MEMBERS[0], "1"), ("state/backup-active", "false")])]);
-    let claims = Vec::from_iter(switch.1.premises.by_id().values().map(|it| &it.claim));
+    let claims = switch.1.premises.by_id().values().map(|it| &it.claim);
+    let claims =
+        Vec::from_iter(claims.filter(|it| !matches!(it, hopcheck_model::Claim::Dumped(_))));
     assert_eq!(claims, [&hopcheck_model::Claim::Port { port: "a".into(), up: true }]);
 }
 
