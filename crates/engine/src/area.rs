@@ -1,6 +1,6 @@
 //! The classes that the open step may touch, and the switches at which it touches each.
 
-use hopcheck_model::{Family, Interval, Masked, Match, Prefix, SwitchId, VrfId};
+use hopcheck_model::{Family, Interval, Masked, Match, Prefix, Scope, SwitchId, VrfId};
 use smallvec::SmallVec;
 
 use crate::overlay;
@@ -147,7 +147,13 @@ pub(crate) fn own_changed_switches(class: &Class) -> SmallVec<[SwitchId; 4]> {
 /// A shard's own scope is a few wide ranges, and cutting areas down to those would only break them
 /// up. A narrowed one may be a few prefixes, under a default route.
 pub(crate) fn clip(plane: &Plane, areas: Areas) -> Areas {
-    let Some(scope) = &plane.narrowed else { return areas };
+    match &plane.narrowed {
+        Some(scope) => clip_to(scope, areas),
+        None => areas,
+    }
+}
+
+pub(crate) fn clip_to(scope: &Scope, areas: Areas) -> Areas {
     let mut parts = Areas::new();
     for area in areas {
         let family = area.dest.family();

@@ -9,14 +9,13 @@ use std::ops::RangeInclusive;
 
 use hopcheck_core::{Causes, Listing};
 use hopcheck_model::{
-    Fault, Key, KeyRange, Kind, Match, Name, Network, Prefix, Scope, Step, SwitchId,
+    Key, KeyRange, Kind, Match, Network, Prefix, Scope, Step, SwitchId,
 };
 
-use super::{Standing, search};
+use super::search;
 use crate::Engine;
 use crate::area::{Area, clip};
 use crate::budget::Job;
-use crate::intents::Breaches;
 use crate::sets::{Bdd, MatchExcept, Set};
 use crate::store::{Dest, Plane, Side};
 use crate::walk::{Analysis, Class, State, Walker};
@@ -45,46 +44,6 @@ impl Engine {
             let ranges = sought.flat_map(|dest| own_ranges(plane, dest));
             let ranges = ranges.chain(left.iter().map(|it| it.dest.range()));
             ranges.flat_map(|it| part.within(it)).collect()
-        })
-    }
-
-    /// The headers in a part of the scope that don't have a fault's root cause. It leaves out the
-    /// classes that are too complex. Each other takes one of the `visits` for every switch.
-    pub fn headers_without(&mut self, fault: &Fault, part: &Scope, visits: &mut usize) -> Extent {
-        self.auditing(part, |plane, walker| {
-            let areas = clip(plane, Area::of(plane, &Match::ANY).collect());
-            let all = areas.iter().map(|it| Match::route(it.dest.vrf, it.dest.prefix));
-            extent(plane, walker, all, Set::NONE, |walker, class| match &fault.witness.intent {
-                Some(id) => {
-                    let found = Breaches::of(class, id, &[]).map(|it| it.on(walker, Side::After));
-                    let sets = Vec::from_iter(found.into_iter().flatten().map(|(_, set)| set));
-                    Some(!walker.bdd.union(&sets))
-                }
-                None => {
-                    *visits = visits.checked_sub(plane.network().switch_slots())?;
-                    let mut causes = Standing::new(walker, class).causes(walker).into_iter();
-                    let own = causes.find(|(it, _)| it.describe(plane.network()) == fault.cause);
-                    Some(own.map_or(Set::ALL, |(_, set)| !set))
-                }
-            })
-        })
-    }
-
-    /// Whether all the headers of each class in a part of the scope that break an intent do so with the
-    /// same findings. False if that is too complex.
-    pub fn break_alike(&mut self, intent: &Name, part: &Scope) -> bool {
-        self.auditing(part, |plane, walker| {
-            let areas = clip(plane, Area::of(plane, &Match::ANY).collect());
-            areas.into_iter().flat_map(|it| it.classes(plane)).all(|class| {
-                let is_alike = walker.within_limits(plane, |walker| {
-                    let found =
-                        Breaches::of(&class, intent, &[]).map(|it| it.on(walker, Side::After));
-                    let mut sets = Vec::from_iter(found.into_iter().flatten().map(|(_, set)| set));
-                    sets.retain(|it| !it.is_empty());
-                    Some(sets.iter().all(|it| *it == sets[0]))
-                });
-                is_alike == Some(true)
-            })
         })
     }
 
@@ -192,8 +151,8 @@ impl Walker {
     }
 }
 
-/// Disjoint ones are preferred, since a sweep follows a header of each.
-fn matches_of(
+/// Disjoint ones are preferred.
+pub(super) fn matches_of(
     bdd: &mut Bdd,
     set: Set,
     prefix: Prefix,
@@ -213,14 +172,19 @@ fn matches_of(
 
 /// A prefix, less the classes inside it.
 pub(super) fn own_ranges(plane: &Plane, dest: Dest) -> Vec<KeyRange> {
-    let (mut ranges, mut next) = (Vec::new(), Some(dest.first()));
-    for inner in plane.classes_inside(dest).map(|id| plane.dest_of(id)) {
-        if next.is_some_and(|it| it <= inner.first()) {
-            ranges.extend(next.zip(inner.first().previous()));
-            next = inner.last().next();
+    outside(dest.range(), plane.classes_inside(dest).map(|id| plane.dest_of(id).range()))
+}
+
+/// A range, less some inside it. Those come in order, and each before any that it holds.
+pub(super) fn outside(whole: KeyRange, holes: impl Iterator<Item = KeyRange>) -> Vec<KeyRange> {
+    let (mut ranges, mut next) = (Vec::new(), Some(whole.first));
+    for hole in holes {
+        if next.is_some_and(|it| it <= hole.first) {
+            ranges.extend(next.zip(hole.first.previous()));
+            next = hole.last.next();
         }
     }
-    ranges.extend(next.zip(Some(dest.last())));
+    ranges.extend(next.zip(Some(whole.last)));
     let ranges = ranges.into_iter().map(|(first, last)| KeyRange { first, last });
     ranges.filter(|it| it.first <= it.last).collect()
 }

@@ -1,8 +1,6 @@
 //! The faults of one header, and how many entries each affects. Both take one pass over the network.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use hopcheck_model::{Blast, End, Fault, Header, Key, Scope, Step, SwitchId};
+use hopcheck_model::{Blast, End, Fault, Header, Key, Scope, Step};
 
 use super::causes::Standing;
 use crate::sets::Set;
@@ -20,19 +18,6 @@ impl Engine {
     /// `None` if that is too complex.
     pub fn faults_of(&mut self, header: &Header) -> Option<Vec<Fault>> {
         self.between_steps(|plane, walker| faults_of(plane, walker, header))
-    }
-
-    /// For each root cause that loses a header, wanted or not, the switches whose entries have a path
-    /// to it. `None` if it has more than `most`, or is too complex.
-    pub fn senders_by_cause(
-        &mut self,
-        header: &Header,
-        most: usize,
-    ) -> Option<BTreeMap<String, BTreeSet<SwitchId>>> {
-        self.between_steps(|plane, walker| {
-            let class = class_of(plane, walker, header)?;
-            walker.within_limits(plane, |walker| senders_by_cause(walker, &class, most))
-        })
     }
 
     /// How many entries have a path to a fault, for its witness's header.
@@ -58,29 +43,6 @@ fn faults_of(plane: &Plane, walker: &mut Walker, header: &Header) -> Option<Vec<
     let addresses = Class::new(plane, class.id).addresses(&walker.bdd, Set::ALL, header);
     faults.iter_mut().for_each(|fault| fault.witness.addresses = vec![addresses.clone()]);
     (!walker.bdd.exhausted()).then_some(faults)
-}
-
-fn senders_by_cause(
-    walker: &mut Walker,
-    class: &Class,
-    most: usize,
-) -> Option<BTreeMap<String, BTreeSet<SwitchId>>> {
-    let view = class.plane.view(Side::After);
-    let entries = Vec::from_iter(view.network.switches().flat_map(|(switch, _)| {
-        let own = view.config(switch).leading_entries().iter();
-        own.map(move |it| (switch, State { switch, arrival: it.1.clone() }.vertex(view)))
-    }));
-    let analysis = Analysis::new(walker, view, class, entries.iter().map(|it| it.1));
-    let cause_of = |it: &Ending| it.end.is_lost().then(|| analysis.cause_of(it));
-    let causes = BTreeSet::from_iter(analysis.graph.endings().iter().filter_map(cause_of));
-    (causes.len() <= most).then_some(())?;
-    let all = causes.iter().map(|cause| {
-        let leading =
-            analysis.graph.ending_in(&mut walker.bdd, |it| cause_of(it).as_ref() == Some(cause));
-        let own = entries.iter().filter(|it| !leading[analysis.graph.id(it.1)].is_empty());
-        (cause.describe(view.network), own.map(|it| it.0).collect())
-    });
-    Some(all.collect())
 }
 
 fn blast(plane: &Plane, walker: &mut Walker, fault: &Fault) -> Option<Blast> {

@@ -1,14 +1,15 @@
 //! The faults that stand, by root cause: the proof says where they can lie, and the core lists them.
 
+mod carrying;
 mod causes;
 mod classes;
 mod deliveries;
 mod excuses;
 mod extents;
-mod growth;
 mod header;
 mod local;
 mod search;
+mod sites;
 
 use hopcheck_core::Causes;
 use hopcheck_model::{Fault, Match};
@@ -19,11 +20,13 @@ use crate::budget::Job;
 use crate::panics::planted;
 use crate::store::{Dest, Plane};
 use crate::walk::Walker;
+pub use carrying::{Carried, Carry, Excused, SiteCauses};
 use causes::Standing;
 use classes::Auditor;
 pub use deliveries::Bounded;
 pub use excuses::Excuses;
 pub use extents::{Deliveries, Extent};
+pub use sites::Site;
 
 /// An area with more classes than this that are too complex is listed as a whole.
 const MOST_UNFINISHED: usize = 64;

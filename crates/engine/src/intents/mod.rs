@@ -37,7 +37,7 @@ pub(crate) use header::{blast, faults_of};
 pub(crate) use listed::{Breach, Breaches};
 pub(crate) use search::{judge, surely_broken};
 pub(crate) use set::Intents;
-pub(crate) use standing::audit;
+pub(crate) use standing::{audit, cause_of};
 
 use crate::store::{Plane, Side};
 use crate::walk::{EcmpSets, Walker};

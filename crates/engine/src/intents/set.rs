@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use hopcheck_model::{Family, Intent, Masked, Match, Place, Prefix};
+use hopcheck_model::{Family, Intent, Masked, Match, Name, Place, Prefix};
 use hopcheck_tables::Shared;
 
 use super::places::Picked;
@@ -11,6 +11,7 @@ use super::ranges::Ranges;
 use super::watched::Watched;
 use crate::area::Area;
 use crate::store::{Dest, Plane};
+use crate::walk::Class;
 
 #[derive(Clone, Default)]
 pub(crate) struct Intents {
@@ -65,6 +66,11 @@ impl Intents {
 
     pub fn may_concern(&self, area: Area) -> bool {
         self.within(area).next().is_some()
+    }
+
+    /// Those that may be about headers of the class.
+    pub(crate) fn ids_around(&self, class: &Class) -> impl Iterator<Item = &Name> {
+        self.within(Area { dest: class.dest, focus: None }).map(|it| &it.0.intent.id)
     }
 
     /// Each intent that may be about headers of the area, with the part of the area that holds those.

@@ -69,7 +69,7 @@ pub(crate) fn fault(witness: Violation) -> Fault {
     Fault::new(witness, cause)
 }
 
-fn cause_of(id: &str) -> String {
+pub(crate) fn cause_of(id: &str) -> String {
     format!("the intent {id} is broken")
 }
 

@@ -1,138 +1,118 @@
-//! What was expected, as [`Debts`] keeps it.
+//! Makes excuses of what 0.8.0 and earlier releases had accepted.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use hopcheck_model::{Edit, Fault, Header, Kind, Match, Name, Network, Position, Scope};
+use hopcheck_engine::{Site, SiteCauses};
+use hopcheck_model::{Edit, Fault, Header, Match, Name, Network, Op, Position, Scope};
 use serde::{Deserialize, Serialize};
 
 use super::Debts;
+use super::excuses::{Excuse, Lapse, Terms, Unread};
 use super::headers::Headers;
-use super::ranges::{destinations, union};
-use super::shuts::Shut;
+use super::ranges::{destinations, difference, union};
+use super::writes::{digest, digest_of};
 
 /// Headers for which a root cause was expected.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Accepted {
-    pub cause: String,
-    pub headers: Headers,
-    #[serde(default, skip_serializing_if = "Shut::is_empty")]
-    pub shut: Shut,
+    cause: String,
+    headers: Headers,
+    /// The switches and ports of the expected shut that left it, or the fault that it took over from.
+    #[serde(default)]
+    shut: Vec<(Name, Name)>,
 }
 
-/// An acceptance that waits for an unexpected fault to leave the expected one.
+/// An acceptance that waited for a mistake to leave the expected fault. It has no position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Suspended {
-    pub overlap: Overlap,
-    /// The one that has those findings. It speaks for the others.
-    pub header: Header,
-    pub headers: Headers,
-    #[serde(default, skip_serializing_if = "Shut::is_empty")]
-    pub shut: Shut,
+    headers: Headers,
 }
 
-/// The same for the classes that no sweep has replayed.
+/// The same with the position at which it last held.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Lapsed {
-    pub cause: String,
-    pub kind: Kind,
-    pub intent: Option<Name>,
-    pub headers: Headers,
-    /// When it last held.
-    pub since: Position,
-    /// Those of the network since then.
-    pub edits: Vec<Edit>,
-}
-
-/// Unexpected findings that share a root cause with expected ones.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Overlap {
-    pub kind: Kind,
-    pub intent: Option<Name>,
-    /// The expected one. A loop that has never stood by itself has none yet.
-    pub cause: Option<String>,
-    /// Their digests.
-    pub unexpected: BTreeSet<u64>,
+    cause: String,
+    headers: Headers,
+    since: Position,
+    edits: Vec<Edit>,
 }
 
 impl Accepted {
-    pub fn new(cause: String, headers: Headers) -> Self {
-        Self { cause, headers, shut: Shut::default() }
-    }
-
-    /// The same for other headers.
-    pub fn to(&self, headers: Headers) -> Self {
-        Self { cause: self.cause.clone(), headers, shut: self.shut.clone() }
-    }
-
-    /// The same for a part of its destinations.
-    pub fn cut(&self, part_of: impl Fn(&Scope) -> Scope) -> Self {
-        self.to(self.headers.to(part_of(&self.headers.within)))
-    }
-}
-
-impl Overlap {
-    /// One that has nothing left to wait for.
-    pub fn over(Fault { witness, cause, .. }: &Fault) -> Self {
-        let (intent, cause) = (witness.intent.clone(), Some(cause.clone()));
-        Self { kind: witness.kind, intent, cause, unexpected: BTreeSet::new() }
-    }
-
-    pub fn topic(&self) -> (Kind, Option<&Name>) {
-        (self.kind, self.intent.as_ref())
-    }
-
-    pub fn is_about(&self, fault: &Fault) -> bool {
-        self.topic() == fault.witness.topic()
-            && self.cause.as_ref().is_none_or(|it| *it == fault.cause)
+    pub fn holds(&self, fault: &Fault, header: &Header) -> bool {
+        self.cause == fault.cause && self.headers.hold(header)
     }
 }
 
 impl Debts {
+    /// Nothing is owed, and the first sweep excuses what the steps after `oldest` expected. It takes no
+    /// debts from them, since nothing says any more which of those a waiver retired.
+    pub fn upgraded_at(swept: Position, oldest: Position) -> Self {
+        Self { unread: (oldest < swept).then_some(oldest), ..Self::starting_at(swept) }
+    }
+
     /// For a fault that is known to have been expected, though not from this log's steps.
     pub fn accept(&mut self, cause: String, matching: Match, network: &Network) {
         let headers = Headers::new(matching, destinations(&matching, network));
-        self.accepted.push(Accepted::new(cause, headers));
+        self.accepted.push(Accepted { cause, headers, shut: Vec::new() });
     }
 
-    /// Whether the fault was expected for this header.
-    pub fn accepts(&self, fault: &Fault, header: &Header) -> bool {
-        self.accepted.iter().any(|it| it.cause == fault.cause && it.headers.hold(header))
+    pub(super) fn held_for_an_upgrade(&self) -> impl Iterator<Item = Position> {
+        let overlapped = (!self.suspended.is_empty()).then_some(Position(0));
+        self.lapsed.iter().map(|it| it.since).chain(self.unread).chain(overlapped)
     }
 
-    pub(super) fn accepts_otherwise(&self, older: &Debts) -> bool {
-        (self.unread, &self.accepted, &self.lapsed)
-            != (older.unread, &older.accepted, &older.lapsed)
-    }
-
-    /// The positions whose tables a later sweep may need.
-    pub(super) fn held_for_acceptances(&self) -> impl Iterator<Item = Position> {
-        self.lapsed.iter().map(|it| it.since).chain(self.unread)
-    }
-
-    pub(super) fn merge_accepted(&mut self, other: &mut Debts) {
-        self.accepted = tidy(self.accepted.drain(..).chain(other.accepted.drain(..)));
-        self.provisional.append(&mut other.provisional);
-        self.suspended.append(&mut other.suspended);
-        self.lapsed.append(&mut other.lapsed);
-        self.strays.append(&mut other.strays);
+    pub(super) fn upgrade_acceptances(&mut self, network: &Network) {
+        let (provisional, excuses) = (std::mem::take(&mut self.provisional), &mut self.excuses);
+        for Accepted { cause, mut headers, shut } in self.accepted.drain(..) {
+            // Those held only until their destinations were delivered again.
+            let own = provisional.iter().filter(|it| it.cause == cause && it.headers.matching == headers.matching);
+            headers.within = difference(&headers.within, &union(own.map(|it| &it.headers.within)));
+            let Some(mut terms) = terms_of(&cause) else { continue };
+            if !shut.is_empty() {
+                // One that took over from the shut's own fault ends with the first of its ports.
+                terms.causes.retain(|it| it.ends_with(NO_LIVE_PORT));
+                (terms.change, terms.is_whole) = (digest_of(&shut), true);
+            }
+            for (switch, port) in shut {
+                let up = network.past_switch_id(&switch).map(|it| digest(it, &Op::SetPort { port, up: true }));
+                up.inspect(|&it| excuses.writes.insert(it, terms.change, &headers.within));
+            }
+            excuses.current.push(Excuse { terms, headers: vec![headers] });
+        }
+        for Accepted { headers, .. } in provisional {
+            let causes = SiteCauses { site: Site::DeadEnd, named: BTreeSet::new(), lacks_a_route: false };
+            excuses.current.push(Excuse { terms: Terms::new(Position(0), causes), headers: vec![headers] });
+        }
+        for Lapsed { cause, headers, since, edits } in self.lapsed.drain(..) {
+            let due = headers.within.clone();
+            let own = terms_of(&cause).map(|terms| Excuse { terms, headers: vec![headers] });
+            excuses.lapses.push(Lapse { since, edits, excuses: own.into_iter().collect(), due });
+        }
+        let overlapped = union(self.suspended.iter().map(|it| &it.headers.within));
+        let overlapped = (!self.suspended.is_empty()).then_some((Position(0), overlapped));
+        let all = self.unread.take().map(|it| (it, Scope::everything()));
+        if let Some((after, within)) = all.or(overlapped) {
+            excuses.unread.push(Unread { after, through: self.swept, within });
+        }
+        self.suspended.clear();
     }
 }
 
-/// Leaves one acceptance for each cause and each set of other fields, and none that is empty.
-pub(super) fn tidy(accepted: impl IntoIterator<Item = Accepted>) -> Vec<Accepted> {
-    let mut alike = BTreeMap::<_, Vec<Scope>>::new();
-    for Accepted { cause, headers: Headers { matching, within, except }, shut } in accepted {
-        // The scope says it all, unless the mask has gaps.
-        let dst = matching.dst.filter(|it| it.as_prefix().is_none());
-        alike
-            .entry((cause, Match { vrf: None, dst, ..matching }, except, shut))
-            .or_default()
-            .push(within);
-    }
-    let joined = alike.into_iter().map(|((cause, matching, except, shut), scopes)| Accepted {
-        cause,
-        shut,
-        headers: Headers { matching, within: union(&scopes), except },
-    });
-    joined.filter(|it| !it.headers.within.ranges().is_empty()).collect()
+const NO_LIVE_PORT: &str = " has no live port";
+const NO_ROUTE: &str = " has no route";
+
+/// Those releases kept only a cause's words.
+fn terms_of(cause: &str) -> Option<Terms> {
+    let before = |words: &[&str]| words.iter().find_map(|it| Some(Name::from(cause.rsplit_once(it)?.0)));
+    let intent = cause.strip_prefix("the intent ").and_then(|it| it.strip_suffix(" is broken"));
+    let denies = [" has an in filter that denies", " has an out filter that denies", " has a route that denies"];
+    let losses = [NO_ROUTE, NO_LIVE_PORT, " has a null route for", " has a filter that discards", " sends out of"];
+    let site = match intent {
+        Some(id) => Site::Intent(id.into()),
+        None if cause.starts_with("packets go round ") => Site::Loop(cause.into()),
+        None => before(&denies).map(Site::Deny).or(before(&losses).map(Site::Loss))?,
+    };
+    let causes = SiteCauses { site, named: [cause.into()].into(), lacks_a_route: cause.ends_with(NO_ROUTE) };
+    // With no writes, nothing would say when another cause is no longer to be covered.
+    Some(Terms { is_whole: false, ..Terms::new(Position(0), causes) })
 }

@@ -1,84 +1,131 @@
-//! Brings an acceptance back for more classes than a sweep can replay, once an overlap is over.
+//! Brings excuses back once the mistake that overlapped them is mended.
 //!
-//! No header can speak for those, since only some may have been mended. So their acceptance *lapses*,
-//! and remembers when it last held. The engine then judges all that has changed since as one step. Where
-//! that has no new finding of the fault's kind, nothing stands that wasn't accepted.
-//!
-//! New findings may be another fault's. If none has a path to the cause, that is *excused*, for one sweep
-//! only: the other fault may just hide the mistake, and the step that bares it again is `safe`.
+//! The present tables can't say which findings were meant. So a [`Lapse`] keeps the excuses as they were
+//! before the mistake, and all that has changed since is taken as one step. Whatever has no finding that
+//! wasn't meant then is excused again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::slice::from_ref;
 
 use foldhash::HashSet;
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Carry, Engine, Excused, Site};
 use hopcheck_model::{
-    Change, Expect, Header, KeyRange, Kind, Match, Op, Prefix, Reason, Scope, Seq, Step, SwitchId,
-    Tables, Violation,
+    Change, Expect, Header, KeyRange, Kind, Match, Name, Op, Position, Prefix, Reason, Scope, Seq, Step,
+    SwitchId, Tables, Violation,
 };
 
-use super::accepted::{Accepted, Lapsed, Suspended};
+use super::excuses::{self, Excuse, Excuses, Lapse, scope_of};
 use super::ranges::{difference, intersection, union};
 use super::supply::{Source, Supplier, Unsupplied};
 use super::{Sweep, stand_in};
 use crate::probes::listed_prefixes;
 
-/// With new findings in more prefixes than this, all of an acceptance waits for a later sweep.
+/// With new findings in more prefixes than this, the verdict clears none, and all are walked.
 const MOST_PREFIXES: usize = 32;
-/// Telling two faults of a class apart takes a visit to each switch. Every sweep does it anew, and
-/// pages wait for sweeps, so it gets seconds. The classes that are left aren't excused.
-const MOST_VISITS: usize = 400_000;
+/// Each takes three readings of its tables. The rest wait for the next sweep.
+const MOST_REVIEWS: usize = 32;
 
-#[derive(Default)]
-pub(super) struct Reviewed {
-    pub accepted: Vec<Accepted>,
-    pub excused: Vec<Accepted>,
-    pub is_cut_short: bool,
+/// What is left for some reviews.
+pub(super) struct Budget {
+    reviews: usize,
+    /// For walks from all starts, and from upstream of one site.
+    visits: [usize; 2],
+    pub has_given_up: bool,
 }
 
-/// Takes out of `lapsed` what is accepted again. It waits while a replayed header has the overlap.
-pub(super) async fn review(
-    sweep: &Sweep,
-    source: &mut Source<'_, impl Supplier>,
-    lapsed: &mut Vec<Lapsed>,
-    suspended: &[Suspended],
-) -> Result<Reviewed, Unsupplied> {
-    let (mut reviewed, mut visits) = (Reviewed::default(), MOST_VISITS);
-    for it in lapsed.iter_mut().filter(|it| !it.is_overlapped_by(suspended)) {
-        let (engine, step) = net_change(sweep, source, it).await?;
-        let mut within = without_new_findings(&engine, &step, it, it.headers.within.clone());
-        let left = difference(&it.headers.within, &within);
-        let shared = with_another_cause(&engine, &step, it, &left);
-        if !shared.ranges().is_empty() {
-            // The other fault's prefixes may have been too many to set aside one by one.
-            let alone = without_new_findings(&engine, &step, it, difference(&left, &shared));
-            within = union([&within, &alone]);
-            let spared =
-                engine.snapshot().apply_sparing(&step, (it.kind, &it.cause), &shared, &mut visits);
-            // The stand-in is a switch too.
-            reviewed.is_cut_short |= visits <= engine.network().switch_slots();
-            let shared = it.headers.to(shared);
-            let spared = spared.iter().filter_map(|part| shared.and(part));
-            reviewed.excused.extend(spared.map(|headers| Accepted::new(it.cause.clone(), headers)));
-        }
-        it.headers.within = difference(&it.headers.within, &within);
-        reviewed.accepted.push(Accepted::new(it.cause.clone(), it.headers.to(within)));
+impl Budget {
+    pub fn new(visits: [usize; 2]) -> Self {
+        Self { reviews: MOST_REVIEWS, visits, has_given_up: false }
     }
-    lapsed.retain(|it| !it.headers.within.ranges().is_empty());
-    Ok(reviewed)
 }
 
-/// The tables as they were when the acceptance last held, and one step that leads to the sweep's.
+impl Excuses {
+    /// Keeps the excuses of some destinations as they were at a position, unless an earlier lapse has them.
+    pub fn lapse(&mut self, (since, excuses): (Position, &[Excuse]), part: &Scope, due: &Scope) {
+        let mut own = excuses::within(excuses, part);
+        for kept in self.lapses.iter().flat_map(|it| &it.excuses) {
+            if own.iter().any(|it| it.terms == kept.terms) {
+                excuses::remove(&mut own, &kept.scope(), |it| *it == kept.terms);
+            }
+        }
+        let part = scope_of(&own);
+        if !part.ranges().is_empty() {
+            let (excuses, due) = (excuses::within(excuses, &part), intersection(due, &part));
+            self.lapses.push(Lapse { since, edits: Vec::new(), excuses, due });
+        }
+    }
+
+    /// Reviews what is due in a part, against the tables `at` a position.
+    pub async fn review(
+        &mut self,
+        sweep: &Sweep,
+        source: &mut Source<'_, impl Supplier>,
+        (part, at): (&Scope, Position),
+        budget: &mut Budget,
+    ) -> Result<(), Unsupplied> {
+        let is_due = |it: &mut Lapse| !intersection(&it.due, part).ranges().is_empty();
+        let due = Vec::from_iter(self.lapses.extract_if(.., is_due).take(budget.reviews));
+        budget.reviews -= due.len();
+        for mut lapse in due {
+            let part = intersection(&lapse.due, part);
+            let (engine, step) = net_change(sweep, source, &lapse, (&part, at)).await?;
+            self.current.extend(lapse.review((&engine, &step), &part, budget));
+            self.lapses.push(lapse);
+        }
+        excuses::tidy(&mut self.current);
+        Ok(())
+    }
+}
+
+impl Lapse {
+    /// Returns what holds after the step. It ends for the destinations that no mistake overlaps any more.
+    fn review(&mut self, (engine, step): (&Engine, &Step), part: &Scope, budget: &mut Budget) -> Vec<Excuse> {
+        let old = excuses::within(&self.excuses, part);
+        let (mut back, [spare, visits]) = (old.clone(), &mut budget.visits);
+        let carry = Carry { excuses: &old, expects: &[], part, only: None };
+        let mut carried = engine.snapshot().apply_carrying(step, &carry, spare);
+        excuses::update(&mut back, &mut carried);
+        // Only a walk from all starts finds heirs.
+        let narrow = scope_of(old.iter().filter(|it| !it.terms.is_wide));
+        let (mut due, mut lasting) = (vec![intersection(&carried.left, &narrow)], vec![carried.overlapped]);
+
+        let rest = union([&carried.left, &carried.too_complex]);
+        let (unwalked, mut cleared) = (excuses::within(&old, &rest), BTreeMap::new());
+        for site in BTreeSet::from_iter(unwalked.iter().map(Excuse::site)) {
+            let mut part = scope_of(unwalked.iter().filter(|it| it.site() == site));
+            if *site != Site::DeadEnd {
+                let cleared = cleared.entry(site.topic()).or_insert_with(|| {
+                    without_new_findings((engine, step), site.topic(), scope_of(&unwalked))
+                });
+                let carry = Carry { part: &difference(&part, cleared), only: Some(site), ..carry };
+                let mut own = engine.snapshot().apply_carrying(step, &carry, visits);
+                excuses::update(&mut back, &mut own);
+                budget.has_given_up |= !own.too_complex.ranges().is_empty();
+                part = union([&own.left, &own.too_complex]);
+                due.push(own.left);
+                lasting.push(own.overlapped);
+            }
+            excuses::remove(&mut back, &part, |it| it.site == *site);
+            lasting.push(part);
+        }
+        excuses::remove(&mut self.excuses, &difference(part, &union(lasting.iter().chain(&due))), |_| true);
+        self.due = union(due.iter().chain([&difference(&self.due, part)]));
+        back
+    }
+}
+
+/// The tables as they were before the lapse, and one step that leads to those `at` a position.
 async fn net_change(
     sweep: &Sweep,
     source: &mut Source<'_, impl Supplier>,
-    Lapsed { since, edits, headers, .. }: &Lapsed,
+    Lapse { since, edits, .. }: &Lapse,
+    (part, at): (&Scope, Position),
 ) -> Result<(Engine, Step), Unsupplied> {
-    let now = source.open(Scope::default(), sweep.at).await?;
-    let scope = union([&headers.within, &sweep.targets().scope(now.network.vrf_slots())]);
+    let now = source.open(Scope::default(), at).await?;
+    let scope = union([part, &sweep.targets().scope(now.network.vrf_slots())]);
     let then = source.open_logged(scope.clone(), *since).await?;
     let (mut engine, mut gone) =
-        (Engine::new(then.network, headers.within.clone()), HashSet::default());
+        (Engine::new(then.network, part.clone()), HashSet::default());
     engine.mirror(&sweep.targets());
     source
         .rules(|switch, op| {
@@ -91,7 +138,7 @@ async fn net_change(
 
     // Only the rules that differ are kept, since a shard may have millions.
     let mut differing = BTreeMap::<SwitchId, Difference>::new();
-    source.open_logged(scope.clone(), sweep.at).await?;
+    source.open_logged(scope.clone(), at).await?;
     source
         .rules(|switch, op| {
             if !gone.remove(&digest(switch, op)) {
@@ -109,17 +156,13 @@ async fn net_change(
         .await?;
     let changes =
         differing.into_iter().map(|(id, it)| Change::new(id, Seq(0), it.old.ops_to_reach(&it.new)));
-    let mut step = Step {
+    let step = Step {
         changes: changes.collect(),
         edits: edits.clone(),
         intents: Some(now.intents),
         entangled: true,
         ..Step::default()
     };
-    // A mistake counts even while nothing delivers its packets.
-    let stand_in = stand_in::wanting_all(&now.network, &headers.within);
-    step.edits.extend(stand_in.edits);
-    step.changes.extend(stand_in.changes);
     Ok((engine, step))
 }
 
@@ -133,21 +176,19 @@ fn digest(switch: SwitchId, op: &Op) -> u128 {
     xxhash_rust::xxh3::xxh3_128(&postcard::to_allocvec(&(switch, op)).expect("it is plain data"))
 }
 
-/// The classes of a part that have both the lapsed cause and another of its kind, after the step.
-fn with_another_cause(engine: &Engine, step: &Step, lapsed: &Lapsed, part: &Scope) -> Scope {
-    if part.ranges().is_empty() || lapsed.kind == Kind::Intent {
-        return Scope::default();
-    }
-    let mut now = engine.snapshot();
-    now.apply(step);
-    let own = now.classes_with(part, |_, cause| cause == lapsed.cause);
-    now.classes_with(&own, |kind, cause| kind == lapsed.kind && cause != lapsed.cause)
-}
-
 /// Each witness's prefix is set aside as expected, until no other has a new finding.
-fn without_new_findings(engine: &Engine, step: &Step, lapsed: &Lapsed, part: Scope) -> Scope {
-    let Lapsed { kind, intent, .. } = lapsed;
+fn without_new_findings(
+    (engine, step): (&Engine, &Step),
+    topic: (Kind, Option<&Name>),
+    part: Scope,
+) -> Scope {
     let (mut left, mut step) = (part.clone(), step.clone());
+    // A mistake counts even while nothing delivers its packets.
+    let mut after = engine.network().as_ref().clone();
+    step.edits.iter().for_each(|it| after.apply(it).expect("the log's edits were admitted"));
+    let stand_in = stand_in::wanting_all(&after, &part);
+    step.edits.extend(stand_in.edits);
+    step.changes.extend(stand_in.changes);
     for _ in 0..MOST_PREFIXES {
         let mut copy = engine.snapshot();
         let judgement = copy.judge_within(&step, &part, &[]);
@@ -157,7 +198,7 @@ fn without_new_findings(engine: &Engine, step: &Step, lapsed: &Lapsed, part: Sco
         // Audits take no notice of unmodelled rules, so a finding that is in doubt counts.
         let all = judgement.violations.iter().chain(&judgement.suspected);
         let (own, others): (Vec<_>, Vec<_>) =
-            all.partition(|it| it.topic() == (*kind, intent.as_ref()));
+            all.partition(|it| it.topic() == topic);
         let is_sure = judgement.doubt.is_none();
         if own.is_empty() || is_sure && !judgement.unexpected {
             return left;
@@ -178,16 +219,4 @@ fn without_new_findings(engine: &Engine, step: &Step, lapsed: &Lapsed, part: Sco
         }
     }
     Scope::default()
-}
-
-impl Lapsed {
-    pub fn is_overlapped_by(&self, suspended: &[Suspended]) -> bool {
-        suspended.iter().any(|it| it.overlap.cause.as_ref() == Some(&self.cause))
-    }
-
-    /// Its part in a shard, if it has one.
-    pub fn within(&self, scope: &Scope) -> Option<Self> {
-        let headers = self.headers.to(intersection(&self.headers.within, scope));
-        (!headers.within.ranges().is_empty()).then(|| Self { headers, ..self.clone() })
-    }
 }

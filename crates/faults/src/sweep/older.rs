@@ -1,92 +1,88 @@
-//! Keeps an `expect` from excusing a fault that is older than its change.
+//! Makes a step's excuses by audits, for more classes than a sweep can walk.
 //!
-//! One header speaks for others, which may have had its root cause all along. So the tables are
-//! audited as they were before the step, and whatever had the cause then is left out.
+//! An `expect` excuses no fault that is older than its change. So a class that had a cause at the same
+//! site is left for a walk, which tells its headers apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_engine::Engine;
-use hopcheck_model::{Fault, Header, Position, Scope};
+use hopcheck_engine::{Engine, Site, SiteCauses};
+use hopcheck_model::{Expect, Fault, KeyRange, Kind, Network, Position, Scope};
 
+use super::audits::lacks_a_route;
+use super::excuses::{Excuse, Terms};
 use super::headers::Headers;
-use super::ranges::{difference, union};
+use super::ranges::{destinations, difference, intersection};
 use super::stand_in;
-use super::supply::{Source, Supplier, Unsupplied, Window};
-use super::trail::Onset;
+use crate::probes::listed_prefixes;
 
-/// Telling a class's headers apart takes a visit to each switch, and so many take about a minute.
-/// After that, a class that had the cause for some headers is left out whole.
-const MOST_VISITS: usize = 4_000_000;
-
-/// Headers for which a cause is to be accepted, because it is meant for one of them.
-pub(super) struct Candidate {
-    pub header: Header,
-    pub onsets: Vec<Onset>,
-    pub parts: Vec<Headers>,
+#[derive(Default)]
+pub(super) struct Audited {
+    pub excuses: Vec<Excuse>,
+    /// Where each site had a cause already.
+    pub shared: Vec<(Site, Scope)>,
 }
 
-/// Takes out of each candidate the headers that had one of its causes before its own header did.
-/// Says whether its visits were enough.
-pub(super) async fn exclude(
-    source: &mut Source<'_, impl Supplier>,
-    (window, from): (&Window, Position),
-    candidates: &mut [Candidate],
-) -> Result<bool, Unsupplied> {
-    let mut onsets = BTreeMap::<(Position, bool), BTreeMap<String, Vec<usize>>>::new();
-    for (index, candidate) in candidates.iter_mut().enumerate() {
-        for Onset { position, cause, was_latent } in candidate.onsets.drain(..) {
-            onsets.entry((position, was_latent)).or_default().entry(cause).or_default().push(index);
-        }
-    }
-    if onsets.is_empty() {
-        return Ok(true);
-    }
-    let scope = scope_of(candidates, onsets.values().flat_map(|it| it.values().flatten()));
-    let (mut engine, mut visits) = (source.engine(scope, from, window).await?, MOST_VISITS);
-    for placed in window.steps() {
-        for was_latent in [false, true] {
-            let Some(causes) = onsets.remove(&(placed.position, was_latent)) else { continue };
-            let scope = scope_of(candidates, causes.values().flatten());
-            if !was_latent {
-                stand_in::want_all(&mut engine, &scope);
+/// Looks at a part of the tables on both sides of a step. What is `wanted` counts even if nothing delivers it.
+pub(super) fn audit(
+    sides: [&Engine; 2],
+    (made, expects): (Position, &[Expect]),
+    part: &Scope,
+    wanted: &Scope,
+) -> Audited {
+    let wanting = |engine: &Engine, scope: &Scope| {
+        let mut own = engine.snapshot();
+        stand_in::want_all(&mut own, scope);
+        own
+    };
+    let [mut before, mut after] = sides.map(|it| wanting(it, part));
+    let (mut counting, network) = (wanting(sides[1], &intersection(wanted, part)), sides[1].network());
+    let older = before.audit_within(part);
+    let mut stood = BTreeMap::<_, BTreeSet<&str>>::new();
+    older.faults.iter().for_each(|it| _ = stood.entry(kin_of(it)).or_default().insert(&it.cause));
+    let counted = BTreeSet::from_iter(counting.audit_within(part).faults.into_iter().map(|it| it.cause));
+
+    let mut audited = Audited::default();
+    for fault in after.audit_within(part).faults {
+        let site = Site::of(&fault);
+        let own = Vec::from_iter(expects.iter().filter(|it| site.is_meant_by(it)));
+        let kin = stood.get(&kin_of(&fault));
+        let within = match kin.is_none() && older.too_complex.is_empty() {
+            _ if own.is_empty() => continue,
+            true => listed(&fault, part, network),
+            false if !counted.contains(&fault.cause) => continue,
+            false if fault.witness.kind == Kind::Intent => {
+                audited.shared.push((site, part.clone()));
+                continue;
             }
-            for fault in engine.audit_within(&scope).faults {
-                if let Some(indices) = causes.get(&fault.cause) {
-                    take_out(&mut engine, &fault, (candidates, indices), &mut visits);
-                }
+            false => {
+                let all = counting.classes_with(part, |_, cause| cause == fault.cause);
+                let shared = before.classes_with(&all, |_, cause| kin.is_some_and(|it| it.contains(cause)));
+                let new = difference(&all, &shared);
+                audited.shared.push((site.clone(), shared));
+                new
             }
-            stand_in::want(&mut engine, []);
-        }
-        if onsets.is_empty() {
-            break;
-        }
-        stand_in::apply(&mut engine, &placed.step);
+        };
+        let headers = own.iter().map(|it| {
+            Headers::new(it.matching, intersection(&destinations(&it.matching, network), &within))
+        });
+        let (named, lacks_a_route) = ([fault.cause.clone()].into(), lacks_a_route(&fault));
+        let terms = Terms::new(made, SiteCauses { site, named, lacks_a_route });
+        let terms = Terms { is_wide: fault.prefixes.is_some(), ..terms };
+        audited.excuses.push(Excuse { terms, headers: headers.collect() });
     }
-    Ok(visits >= engine.network().switch_slots())
+    audited
 }
 
-fn scope_of<'a>(all: &[Candidate], indices: impl IntoIterator<Item = &'a usize>) -> Scope {
-    union(indices.into_iter().flat_map(|&index| &all[index].parts).map(|it| &it.within))
+/// Equal for causes of which one may be another under a new name. Any two loops may.
+fn kin_of(fault: &Fault) -> Option<Site> {
+    (fault.witness.kind != Kind::Loop).then(|| Site::of(fault))
 }
 
-/// Takes the headers that have a fault out of some candidates.
-fn take_out(
-    engine: &mut Engine,
-    fault: &Fault,
-    (candidates, indices): (&mut [Candidate], &[usize]),
-    visits: &mut usize,
-) {
-    let mut suspect = scope_of(candidates, indices);
-    if fault.witness.intent.is_none() {
-        suspect = engine.classes_with(&suspect, |_, cause| cause == fault.cause);
+/// Some of a part that hold all of a fault's destinations there.
+fn listed(fault: &Fault, part: &Scope, network: &Network) -> Scope {
+    if fault.prefixes.is_some() || fault.witness.kind == Kind::Intent {
+        return part.clone();
     }
-    let spared = engine.headers_without(fault, &suspect, visits);
-    for &index in indices {
-        let parts = &mut candidates[index].parts;
-        for part in std::mem::take(parts) {
-            parts.push(part.to(difference(&part.within, &suspect)));
-            parts.extend(spared.iter().filter_map(|it| part.and(it)));
-        }
-        parts.retain(|it| !it.within.ranges().is_empty());
-    }
+    let in_each_vrf = |dst| network.vrfs().map(move |(vrf, _)| KeyRange::of(vrf, dst));
+    intersection(&listed_prefixes(&fault.witness).flat_map(in_each_vrf).collect(), part)
 }

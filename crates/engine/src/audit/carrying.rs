@@ -1,0 +1,457 @@
+//! Carries excuses across a step, header by header.
+//!
+//! A finding is *meant* if an excused root cause has a part in it. A site stays excused, or comes to
+//! be, while all its findings were meant before the step, and none of its causes stood unexcused. If
+//! the step expects it, its findings may be new.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
+use std::slice::from_ref;
+
+use hopcheck_model::{End, Expect, Key, KeyRange, Kind, Name, Row, Scope, Step, SwitchId};
+
+use super::extents::{Extent, matches_of, outside, own_ranges};
+use super::local;
+use super::sites::{Mark, Marks, Root, Roots, Site};
+use crate::Engine;
+use crate::area::{Area, areas, clip_to};
+use crate::budget::Job;
+use crate::sets::{Bdd, MatchExcept, Set};
+use crate::store::{Plane, Side};
+use crate::walk::{Class, Comparison, Finding, Upstream, Walker};
+
+/// Some headers for which the causes at a site are excused.
+pub trait Excused {
+    fn site(&self) -> &Site;
+    /// Of those at its site.
+    fn covers(&self, cause: &str) -> bool;
+    /// Outside the part they may hold anything.
+    fn matches_in(&self, part: &Scope) -> Vec<MatchExcept>;
+}
+
+/// What is to be carried.
+pub struct Carry<'a, E> {
+    pub excuses: &'a [E],
+    /// The step's own.
+    pub expects: &'a [Expect],
+    pub part: &'a Scope,
+    /// If only one site matters, just the switches upstream of it are walked.
+    pub only: Option<&'a Site>,
+}
+
+/// The root causes that stand at a site.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SiteCauses {
+    pub site: Site,
+    pub named: BTreeSet<String>,
+    /// No rule is among them.
+    pub lacks_a_route: bool,
+}
+
+/// An extent may hold headers that have no cause at its site.
+#[derive(Default)]
+pub struct Carried {
+    /// The destinations that the step may bear on, in the part or not.
+    pub touched: Scope,
+    /// Those of the part for which the visits ran out, and those past the limits on work. Nothing is
+    /// said of either.
+    pub left: Scope,
+    pub too_complex: Scope,
+    /// Where a mistake has joined an excused cause, or taken over one of its findings.
+    pub overlapped: Scope,
+    /// By an excuse's index: the destinations of which it loses headers, and what it keeps there.
+    pub shrunk: BTreeMap<usize, (Scope, Extent)>,
+    /// What has taken over at another site, with the index of the excuse that it has done so from.
+    pub heirs: BTreeMap<(usize, SiteCauses), Extent>,
+    /// What the step has brought, and expects.
+    pub brought: BTreeMap<SiteCauses, Extent>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Outcome {
+    Shrunk(usize),
+    Heir(usize, SiteCauses),
+    Brought(SiteCauses),
+}
+
+/// What is found in one class.
+#[derive(Default)]
+struct Outcomes {
+    sets: Vec<(Outcome, Set)>,
+    is_overlapped: bool,
+}
+
+impl Engine {
+    /// Applies a step. Each class that it may bear on is walked, and takes one of the `visits` for each
+    /// vertex.
+    pub fn apply_carrying(
+        &mut self,
+        step: &Step,
+        carry: &Carry<impl Excused>,
+        visits: &mut usize,
+    ) -> Carried {
+        self.across(step, |plane, walker| {
+            Job::Audit.run(plane, walker, |plane, walker| carry.across(plane, walker, visits))
+        })
+    }
+}
+
+impl<E: Excused> Carry<'_, E> {
+    fn across(&self, plane: &Plane, walker: &mut Walker, visits: &mut usize) -> Carried {
+        let areas = areas(plane);
+        let touched = Scope::from_iter(areas.iter().flat_map(|it| plane.scope().within(it.dest.range())));
+        let part = Scope::from_iter(touched.ranges().iter().flat_map(|&it| self.part.within(it)));
+        let areas = clip_to(&part, areas).into_iter().map(|it| Area { focus: None, ..it });
+        let (mut walked, mut too_complex, mut overlapped) = (Vec::new(), Vec::new(), Vec::new());
+        let mut found = BTreeMap::<Outcome, (Vec<KeyRange>, BTreeMap<_, Vec<KeyRange>>)>::new();
+        for class in areas.flat_map(|it| it.classes(plane)) {
+            if *visits == 0 || plane.budget.is_spent() {
+                break;
+            }
+            let own = own_ranges(plane, class.dest).into_iter();
+            let own = Scope::from_iter(own.flat_map(|it| part.within(it)));
+            walked.extend(own.ranges());
+            // What is excused in a removed VRF waits for that to be back.
+            if own.ranges().is_empty() || !plane.network().has_vrf(class.dest.vrf) {
+                continue;
+            }
+            let outcomes = walker.within_limits(plane, |walker| {
+                let Outcomes { sets, is_overlapped } = self.in_class(walker, (&class, &own), visits);
+                let in_matches = |(outcome, set)| {
+                    Some((outcome, matches_of(&mut walker.bdd, set, class.dest.prefix)?))
+                };
+                Some((sets.into_iter().map(in_matches).collect::<Option<Vec<_>>>()?, is_overlapped))
+            });
+            let Some((outcomes, is_overlapped)) = outcomes else {
+                too_complex.extend(own.ranges());
+                continue;
+            };
+            overlapped.extend(own.ranges().iter().filter(|_| is_overlapped));
+            let key = |&dst: &u128| Key { dst, ..class.dest.first() };
+            for (outcome, matches) in outcomes {
+                let (classes, extent) = found.entry(outcome).or_default();
+                classes.extend(own.ranges());
+                for (dsts, fields) in matches {
+                    let range = KeyRange { first: key(dsts.start()), last: key(dsts.end()) };
+                    extent.entry(fields).or_default().extend(own.within(range));
+                }
+            }
+        }
+        let [walked, too_complex, overlapped] = [walked, too_complex, overlapped].map(Scope::from_iter);
+        let left = without(&part, &walked);
+        let mut carried = Carried { touched, left, too_complex, overlapped, ..Carried::default() };
+        for (outcome, (classes, extent)) in found {
+            let extent = extent.into_iter().map(|(fields, it)| (fields, Scope::from_iter(it))).collect();
+            match outcome {
+                Outcome::Shrunk(at) => _ = carried.shrunk.insert(at, (Scope::from_iter(classes), extent)),
+                Outcome::Heir(at, causes) => _ = carried.heirs.insert((at, causes), extent),
+                Outcome::Brought(causes) => _ = carried.brought.insert(causes, extent),
+            }
+        }
+        carried
+    }
+
+    fn in_class(
+        &self,
+        walker: &mut Walker,
+        (class, own): (&Class, &Scope),
+        visits: &mut usize,
+    ) -> Outcomes {
+        let excused = self.excuses.iter().map(|it| class.excused_by(&mut walker.bdd, &it.matches_in(own)));
+        let excused = Vec::from_iter(excused.enumerate().filter(|it| !it.1.is_empty()));
+        let sites = excused.iter().map(|it| self.excuses[it.0].site());
+        let mut topics = BTreeSet::from_iter(sites.map(Site::topic));
+        for Expect { kind, intent, .. } in self.expects {
+            let declared = class.plane.intents.ids_around(class);
+            let ids = declared.filter(|it| intent.as_ref().is_none_or(|own| own == *it));
+            match kind {
+                Kind::Intent => topics.extend(ids.map(|id| (*kind, Some(id)))),
+                _ => _ = topics.insert((*kind, None)),
+            }
+        }
+        topics.retain(|it| self.only.is_none_or(|own| own.topic() == *it));
+        let (switches, mut outcomes) = (self.starts(walker, class), Outcomes::default());
+        let comparison = Comparison::new(walker, class, &switches);
+        let work = switches.len() + comparison.sides.before.graph.len() + comparison.sides.after.graph.len();
+        *visits = visits.saturating_sub(work.max(1));
+        for topic in topics {
+            let own = excused.iter().filter(|it| self.excuses[it.0].site().topic() == topic);
+            let [before, after] = Side::BOTH.map(|side| Roots::new(walker, (&comparison, side), topic));
+            let case = Case { carry: self, comparison: &comparison, topic, excused: own.copied().collect() };
+            case.decide(walker, [&before, &after], &mut outcomes);
+        }
+        outcomes
+    }
+
+    /// The switches whose starts matter.
+    fn starts(&self, walker: &mut Walker, class: &Class) -> Vec<SwitchId> {
+        let Some(Site::Loss(name) | Site::Deny(name)) = self.only else {
+            return class.plane.tables.switch_ids().collect();
+        };
+        let mut upstream = Upstream::of(class.plane.network().switch_id(name).as_slice());
+        upstream.extend(walker, class, usize::MAX - 1);
+        upstream.switches
+    }
+}
+
+/// One topic in one class.
+struct Case<'a, E> {
+    carry: &'a Carry<'a, E>,
+    comparison: &'a Comparison<'a>,
+    topic: (Kind, Option<&'a Name>),
+    /// The headers of the excuses, by their indices.
+    excused: Vec<(usize, Set)>,
+}
+
+/// What a step does to a site, each as a set of headers.
+#[derive(Default)]
+struct Standing<'a> {
+    roots: Vec<&'a Root>,
+    stands: Set,
+    /// All its findings were meant.
+    kept: Set,
+    /// It stood excused, and the step expects whatever it adds to that.
+    extended: Set,
+    brought: Set,
+}
+
+impl<E: Excused> Case<'_, E> {
+    fn decide(&self, walker: &mut Walker, [before, after]: [&Roots; 2], outcomes: &mut Outcomes) {
+        let (class, bdd) = (self.comparison.sides.after.class, &mut walker.bdd);
+        let excused = self.excused_of(bdd, before);
+        let older = Vec::from_iter(zip(&before.all, &excused).map(|(it, &own)| bdd.minus(it.stands, own)));
+        let (meant, unmeant) = (before.findings(bdd, &excused), before.findings(bdd, &older));
+        let older = zip(&before.all, older).filter(|it| !it.1.is_empty()).collect();
+        let sites = self.sites(bdd, after, (&older, &by_site(bdd, before, &excused)), [&meant, &unmeant]);
+        let failing = zip(&after.all, self.excused_of(bdd, after)).map(|(root, named)| {
+            let Standing { kept, extended, brought, .. } = sites[&root.site];
+            let lasting = bdd.or(kept, extended);
+            let lasting = if self.topic.0 == Kind::BlackHole { bdd.and(lasting, named) } else { lasting };
+            let fine = bdd.or(lasting, brought);
+            bdd.minus(root.stands, fine)
+        });
+        let failing = Vec::from_iter(failing);
+        let failing = after.findings(bdd, &failing);
+        for (mark, &set) in &failing {
+            let taken_over = bdd.and(set, get(&meant, mark));
+            outcomes.is_overlapped |= !bdd.minus(taken_over, get(&unmeant, mark)).is_empty();
+        }
+
+        let (covered, is_whole) = (self.covered(bdd, |_| true), self.carry.only.is_none());
+        let is_sought = |site: &Site| self.carry.only.is_none_or(|it| it == site);
+        for (site, it) in sites.iter().filter(|it| is_sought(it.0) && !it.1.brought.is_empty()) {
+            let spare = bdd.minus(covered, it.stands);
+            outcomes.sets.push((Outcome::Brought(it.causes(bdd, site, it.brought)), bdd.or(it.brought, spare)));
+        }
+        // The stored excuses don't shrink for a VRF that comes back, whose findings are all new.
+        if !self.comparison.sides.before.view.network.has_vrf(class.dest.vrf) {
+            outcomes.is_overlapped = false;
+            return;
+        }
+        for &(index, own) in &self.excused {
+            let site = self.carry.excuses[index].site();
+            if is_sought(site) && *site != Site::DeadEnd {
+                let none = Standing::default();
+                let Standing { stands, kept, extended, brought, .. } = *sites.get(site).unwrap_or(&none);
+                let fine = bdd.or(kept, extended);
+                let lost = bdd.minus(stands, fine);
+                let (left, joined) = (bdd.minus(own, lost), bdd.minus(lost, brought));
+                outcomes.is_overlapped |= !bdd.and(own, joined).is_empty();
+                let left = if bdd.and(left, stands).is_empty() { Set::NONE } else { left };
+                outcomes.sets.extend((left != own).then_some((Outcome::Shrunk(index), left)));
+            }
+        }
+        if is_whole {
+            self.add_heirs(bdd, before, &sites, outcomes);
+            let is_dead = |it: &Marks| get(it, &Mark::Other(Finding::DeadEnd));
+            self.follow_dead_ends(walker, before, is_dead(&failing), outcomes);
+        }
+    }
+
+    /// For each root, the headers for which it is excused.
+    fn excused_of(&self, bdd: &mut Bdd, roots: &Roots) -> Vec<Set> {
+        let mut by_site = BTreeMap::<_, Vec<_>>::new();
+        for &(index, set) in &self.excused {
+            let excuse = &self.carry.excuses[index];
+            by_site.entry(excuse.site()).or_default().push((excuse, set));
+        }
+        let own = |root: &Root| {
+            let all = by_site.get(&root.site).into_iter().flatten();
+            let all = Vec::from_iter(all.filter(|it| it.0.covers(&root.cause)).map(|it| it.1));
+            let all = bdd.union(&all);
+            bdd.and(all, root.stands)
+        };
+        roots.all.iter().map(own).collect()
+    }
+
+    /// The headers of those of the step's entries that are about the topic.
+    fn covered(&self, bdd: &mut Bdd, is_chosen: impl Fn(&Expect) -> bool) -> Set {
+        let (kind, intent) = self.topic;
+        let own = self.carry.expects.iter().filter(|it| {
+            it.kind == kind && (it.intent.is_none() || it.intent.as_ref() == intent) && is_chosen(it)
+        });
+        self.comparison.sides.after.class.set_of(bdd, own.map(|it| &it.matching))
+    }
+
+    /// `older` are the roots that stood unexcused.
+    fn sites<'a>(
+        &self,
+        bdd: &mut Bdd,
+        after: &'a Roots,
+        (older, was_excused): (&Vec<(&Root, Set)>, &BTreeMap<Site, Set>),
+        [meant, unmeant]: [&Marks; 2],
+    ) -> BTreeMap<&'a Site, Standing<'a>> {
+        let worse = self.worse(bdd, after, older, [meant, unmeant]);
+        let worse = by_site(bdd, after, &worse);
+        let fresh = after.news(bdd, |bdd, it| bdd.or(get(meant, it), get(unmeant, it)));
+        let fresh = by_site(bdd, after, &fresh);
+        let covered = self.covered(bdd, |_| true);
+        let named = self.covered(bdd, |it| !Expect::is_blanket(from_ref(it)));
+        let mut sites = BTreeMap::<&Site, Standing>::new();
+        for root in &after.all {
+            let own = sites.entry(&root.site).or_default();
+            own.roots.push(root);
+            bdd.grow_by(&mut own.stands, root.stands);
+        }
+        let older_at = BTreeMap::from_iter(older.iter().map(|it| (&it.0.cause, it.1)));
+        for (&site, it) in &mut sites {
+            it.kept = bdd.minus(it.stands, worse[site]);
+            let mut joined = Set::NONE;
+            for root in &it.roots {
+                // A loop's cause names its switches, so one that grows or shrinks has another.
+                let loops = older.iter().filter(|_| self.topic.0 == Kind::Loop);
+                let loops = loops.filter(|own| own.0.switches.iter().any(|it| root.switches.contains(it)));
+                let all = Vec::from_iter(loops.map(|it| it.1).chain(older_at.get(&root.cause).copied()));
+                let all = bdd.union(&all);
+                let both = bdd.and(all, root.stands);
+                bdd.grow_by(&mut joined, both);
+            }
+            let (open, stood) = (bdd.minus(it.stands, joined), get(was_excused, site));
+            let open = bdd.and(open, covered);
+            it.extended = bdd.and(open, stood);
+            // A blanket `expect` isn't about a fault that its step only gives another cause.
+            let is_rewritten = it.roots.iter().flat_map(|it| &it.switches).any(|&it| self.is_rewritten(it));
+            let meant_by_name = if is_rewritten { named } else { bdd.minus(named, stood) };
+            let own = bdd.or(fresh[site], meant_by_name);
+            it.brought = bdd.and(open, own);
+        }
+        sites
+    }
+
+    /// For each root, the headers for which it stood unexcused, or has a finding that wasn't meant.
+    fn worse(
+        &self,
+        bdd: &mut Bdd,
+        after: &Roots,
+        older: &[(&Root, Set)],
+        [meant, unmeant]: [&Marks; 2],
+    ) -> Vec<Set> {
+        let cuts_off = |mark: &Mark| matches!(mark, Mark::Entry(_, Row::CutsOff));
+        let mut worse = after.news(bdd, |_, it| if cuts_off(it) { Set::ALL } else { get(meant, it) });
+        let older = BTreeMap::from_iter(older.iter().map(|it| (&it.0.cause, it.1)));
+        for (root, own) in zip(&after.all, &mut worse) {
+            let stood = bdd.and(root.stands, older.get(&root.cause).copied().unwrap_or_default());
+            bdd.grow_by(own, stood);
+        }
+        // An entry that is cut off is put down to its unexcused causes, for as long as it has any.
+        let blamed = after.findings(bdd, &worse);
+        let cut = after.news(bdd, |bdd, it| {
+            let own = bdd.minus(get(meant, it), get(unmeant, it));
+            if cuts_off(it) { bdd.or(own, get(&blamed, it)) } else { Set::ALL }
+        });
+        zip(worse, cut).map(|(a, b)| bdd.or(a, b)).collect()
+    }
+
+    /// Whether the step alters the switch's own rules for the class.
+    fn is_rewritten(&self, switch: SwitchId) -> bool {
+        let class = self.comparison.sides.after.class;
+        class.plane.delta().filters.iter().any(|it| it.switch == switch)
+            || class.action(Side::Before, switch) != class.action(Side::After, switch)
+    }
+
+    fn add_heirs(
+        &self,
+        bdd: &mut Bdd,
+        before: &Roots,
+        sites: &BTreeMap<&Site, Standing>,
+        outcomes: &mut Outcomes,
+    ) {
+        let stood = by_site(bdd, before, &Vec::from_iter(before.all.iter().map(|it| it.stands)));
+        for (&site, it) in sites {
+            let new = bdd.minus(it.kept, get(&stood, site));
+            for &(index, own) in self.excused.iter().filter(|_| !new.is_empty()) {
+                let own = bdd.and(own, get(&stood, self.carry.excuses[index].site()));
+                let set = bdd.and(own, new);
+                if !set.is_empty() {
+                    outcomes.sets.push((Outcome::Heir(index, it.causes(bdd, site, set)), set));
+                }
+            }
+        }
+    }
+
+    /// While nothing delivers a header, its dead end may move from switch to switch. `failing` are
+    /// those whose dead end lies at a site that isn't excused.
+    fn follow_dead_ends(&self, walker: &mut Walker, before: &Roots, failing: Set, outcomes: &mut Outcomes) {
+        let is_own = |it: &&(usize, Set)| *self.carry.excuses[it.0].site() == Site::DeadEnd;
+        let own = Vec::from_iter(self.excused.iter().filter(is_own).copied());
+        if own.is_empty() && failing.is_empty() {
+            return;
+        }
+        let (analysis, starts) = (&self.comparison.sides.after, &self.comparison.starts.after);
+        let is_local = local::excused(walker, analysis, starts, End::NoRoute);
+        let bdd = &mut walker.bdd;
+        let undelivered = analysis.undelivered(bdd, starts, Set::ALL);
+        let unwanted = bdd.or(undelivered, is_local);
+        let failing = bdd.and(failing, unwanted);
+        let (mut stood, mut older) = (Set::NONE, Set::NONE);
+        for (root, excused) in zip(&before.all, self.excused_of(bdd, before)) {
+            let dead = get(&root.marks, &Mark::Other(Finding::DeadEnd));
+            bdd.grow_by(&mut stood, dead);
+            bdd.grow_by_excess(&mut older, dead, excused);
+        }
+        let causes = SiteCauses { site: Site::DeadEnd, named: BTreeSet::new(), lacks_a_route: false };
+        let (lasting, mut open) = (bdd.and(failing, stood), bdd.minus(failing, older));
+        for (index, set) in own {
+            let left = bdd.and(set, lasting);
+            open = bdd.minus(open, left);
+            outcomes.sets.extend((left != set).then_some((Outcome::Shrunk(index), left)));
+        }
+        let (covered, inherited) = (self.covered(bdd, |_| true), bdd.and(open, stood));
+        let heirs = self.excused.iter().map(|&(index, own)| {
+            (Outcome::Heir(index, causes.clone()), bdd.and(own, inherited))
+        });
+        let mut all = Vec::from_iter(heirs);
+        let new = bdd.minus(open, stood);
+        all.push((Outcome::Brought(causes), bdd.and(new, covered)));
+        outcomes.sets.extend(all.into_iter().filter(|it| !it.1.is_empty()));
+    }
+}
+
+impl Standing<'_> {
+    /// Those that stand for some of the headers.
+    fn causes(&self, bdd: &mut Bdd, site: &Site, headers: Set) -> SiteCauses {
+        let own = Vec::from_iter(self.roots.iter().filter(|it| !bdd.and(it.stands, headers).is_empty()));
+        SiteCauses {
+            site: site.clone(),
+            named: own.iter().map(|it| it.cause.clone()).collect(),
+            lacks_a_route: own.iter().all(|it| it.lacks_a_route),
+        }
+    }
+}
+
+fn without(whole: &Scope, holes: &Scope) -> Scope {
+    whole.ranges().iter().flat_map(|&it| outside(it, holes.within(it))).collect()
+}
+
+fn get<K: Ord>(sets: &BTreeMap<K, Set>, key: &K) -> Set {
+    sets.get(key).copied().unwrap_or_default()
+}
+
+/// Joins a set for each root into one for each site.
+fn by_site(bdd: &mut Bdd, roots: &Roots, sets: &[Set]) -> BTreeMap<Site, Set> {
+    let mut all = BTreeMap::new();
+    for (root, &set) in zip(&roots.all, sets) {
+        bdd.grow_by(all.entry(root.site.clone()).or_default(), set);
+    }
+    all
+}

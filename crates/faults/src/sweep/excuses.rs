@@ -1,0 +1,283 @@
+//! What was expected, as [`Debts`] keeps it.
+//!
+//! An `expect` excuses each root cause that its step brought, as it stood then, while that change stands.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopcheck_engine::{Carried, Excused, Extent, MatchExcept, Site, SiteCauses};
+use hopcheck_model::{Edit, Fault, Header, Kind, Match, Position, Scope};
+use serde::{Deserialize, Serialize};
+
+use super::Debts;
+use super::headers::Headers;
+use super::ranges::{as_prefixes, difference, intersection, union};
+use super::writes::Writes;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct Excuses {
+    /// As of the last sweep, none of these has a finding that wasn't meant.
+    pub current: Vec<Excuse>,
+    /// In the order in which they are to be reviewed.
+    pub lapses: Vec<Lapse>,
+    pub writes: Writes,
+    pub unread: Vec<Unread>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Excuse {
+    pub terms: Terms,
+    /// They may take in headers that have no such cause. Any that comes to have one is taken out.
+    pub headers: Vec<Headers>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Terms {
+    /// The step that expected it. It is 0 if an earlier release read that.
+    pub made: Position,
+    /// Its name among the [`Writes`].
+    pub change: u64,
+    pub site: Site,
+    /// Those that the step brought there.
+    pub causes: BTreeSet<String>,
+    /// A missing route is no rule, so it is meant only while it counts.
+    pub lacks_a_route: bool,
+    /// None of its step's writes has been taken back. So it covers any loss that takes over at its switch.
+    pub is_whole: bool,
+    /// It has too many classes to walk at each step, so it takes a safe verdict's word.
+    pub is_wide: bool,
+}
+
+/// Some destinations' excuses as they were before a mistake overlapped them, or a step that wasn't walked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Lapse {
+    pub since: Position,
+    /// Those of the network since then.
+    pub edits: Vec<Edit>,
+    pub excuses: Vec<Excuse>,
+    /// What has changed since its last review.
+    #[serde(with = "as_prefixes")]
+    pub due: Scope,
+}
+
+/// Steps whose excuses have yet to be made for some destinations.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Unread {
+    pub after: Position,
+    pub through: Position,
+    pub within: Scope,
+}
+
+impl Terms {
+    pub fn new(made: Position, SiteCauses { site, named, lacks_a_route }: SiteCauses) -> Self {
+        Self { made, change: made.0, site, causes: named, lacks_a_route, is_whole: true, is_wide: false }
+    }
+}
+
+impl Excuse {
+    pub fn new(terms: Terms, extent: Extent) -> Self {
+        Self { terms, headers: headers_of(extent).collect() }
+    }
+
+    pub fn scope(&self) -> Scope {
+        union(self.headers.iter().map(|it| &it.within))
+    }
+
+    /// The same for a part of its destinations, if that leaves any.
+    pub fn cut(&self, part_of: impl Fn(&Scope) -> Scope) -> Option<Self> {
+        let all = self.headers.iter().map(|it| it.to(part_of(&it.within)));
+        let headers = Vec::from_iter(all.filter(|it| !it.within.ranges().is_empty()));
+        (!headers.is_empty()).then(|| Self { terms: self.terms.clone(), headers })
+    }
+
+    fn remove(&mut self, holes: &Scope) {
+        self.headers.iter_mut().for_each(|it| it.within = difference(&it.within, holes));
+    }
+}
+
+impl Excused for Excuse {
+    fn site(&self) -> &Site {
+        &self.terms.site
+    }
+
+    fn covers(&self, cause: &str) -> bool {
+        let Terms { site, causes, is_whole, .. } = &self.terms;
+        *is_whole || !matches!(site, Site::Loss(_)) || causes.contains(cause)
+    }
+
+    fn matches_in(&self, part: &Scope) -> Vec<MatchExcept> {
+        let own = |it: &Headers| match intersection(&it.within, part) == *part {
+            true => vec![MatchExcept { matching: it.matching, except: it.except.clone() }],
+            false => it.matches_in(part),
+        };
+        self.headers.iter().flat_map(own).collect()
+    }
+}
+
+/// Finds the excuses for an audit's faults.
+pub(super) struct BySite<'a>(BTreeMap<&'a Site, Vec<&'a Excuse>>);
+
+impl<'a> BySite<'a> {
+    pub fn new(excuses: &'a [Excuse]) -> Self {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        excuses.iter().for_each(|it| all.entry(it.site()).or_default().push(it));
+        Self(all)
+    }
+
+    pub fn covering(&self, fault: &Fault) -> impl Iterator<Item = &'a Headers> {
+        let anywhere = (fault.witness.kind == Kind::BlackHole).then_some(Site::DeadEnd);
+        let sites = anywhere.into_iter().chain([Site::of(fault)]);
+        let own = sites.filter_map(|it| self.0.get(&it)).flatten();
+        own.filter(|it| it.covers(&fault.cause)).flat_map(|it| &it.headers)
+    }
+}
+
+fn headers_of(extent: Extent) -> impl Iterator<Item = Headers> {
+    extent.into_iter().map(|(fields, within)| Headers::new(fields, within))
+}
+
+pub(super) fn scope_of<'a>(all: impl IntoIterator<Item = &'a Excuse>) -> Scope {
+    union(all.into_iter().flat_map(|it| &it.headers).map(|it| &it.within))
+}
+
+pub(super) fn within(all: &[Excuse], scope: &Scope) -> Vec<Excuse> {
+    all.iter().filter_map(|it| it.cut(|own| intersection(own, scope))).collect()
+}
+
+/// Takes some destinations out of those that are chosen. The indices stay as they are.
+pub(super) fn remove(all: &mut [Excuse], holes: &Scope, is_chosen: impl Fn(&Terms) -> bool) {
+    all.iter_mut().filter(|it| is_chosen(&it.terms)).for_each(|it| it.remove(holes));
+}
+
+/// Takes in what the engine says of them. New ones come last, so the indices stay as they are.
+pub(super) fn update(all: &mut Vec<Excuse>, carried: &mut Carried) {
+    for (index, (classes, left)) in std::mem::take(&mut carried.shrunk) {
+        all[index].remove(&classes);
+        all[index].headers.extend(headers_of(left));
+    }
+    for ((index, causes), extent) in std::mem::take(&mut carried.heirs) {
+        let Terms { made, change, .. } = all[index].terms;
+        all.push(Excuse::new(Terms { change, ..Terms::new(made, causes) }, extent));
+    }
+}
+
+/// Leaves one for any terms, with one part for each set of other fields, and none that is empty.
+pub(super) fn tidy(all: &mut Vec<Excuse>) {
+    let mut alike = BTreeMap::<Terms, BTreeMap<MatchExcept, Vec<Scope>>>::new();
+    for Excuse { terms, headers } in all.drain(..) {
+        let own = alike.entry(terms).or_default();
+        for Headers { matching, within, except } in headers {
+            // The scope says it all, unless the mask has gaps.
+            let dst = matching.dst.filter(|it| it.as_prefix().is_none());
+            let fields = MatchExcept { matching: Match { vrf: None, dst, ..matching }, except };
+            if !within.ranges().is_empty() {
+                own.entry(fields).or_default().push(within);
+            }
+        }
+    }
+    let joined = alike.into_iter().filter(|it| !it.1.is_empty()).map(|(terms, parts)| {
+        Excuse::new(terms, parts.into_iter().map(|(fields, all)| (fields, union(&all))).collect())
+    });
+    all.extend(joined);
+}
+
+impl Excuses {
+    /// A shard's part.
+    pub fn within(&self, scope: &Scope) -> Self {
+        let lapses = self.lapses.iter().map(|it| Lapse {
+            excuses: within(&it.excuses, scope),
+            due: intersection(&it.due, scope),
+            edits: it.edits.clone(),
+            ..*it
+        });
+        let unread = self.unread.iter().map(|it| Unread { within: intersection(&it.within, scope), ..*it });
+        Self {
+            current: within(&self.current, scope),
+            lapses: lapses.filter(|it| !it.excuses.is_empty()).collect(),
+            writes: self.writes.within(scope),
+            unread: unread.filter(|it| !it.within.ranges().is_empty()).collect(),
+        }
+    }
+
+    /// Adds those of other destinations, or other steps.
+    pub fn merge(&mut self, other: Self) {
+        self.current.extend(other.current);
+        for lapse in other.lapses {
+            let Some(own) = self.lapses.iter_mut().find(|it| it.since == lapse.since) else {
+                self.lapses.push(lapse);
+                continue;
+            };
+            own.excuses.extend(lapse.excuses);
+            own.due = union([&own.due, &lapse.due]);
+        }
+        for unread in other.unread {
+            let is_alike = |it: &&mut Unread| (it.after, it.through) == (unread.after, unread.through);
+            match self.unread.iter_mut().find(is_alike) {
+                Some(own) => own.within = union([&own.within, &unread.within]),
+                None => self.unread.push(unread),
+            }
+        }
+        self.writes.merge(other.writes);
+        self.tidy();
+    }
+
+    /// The current ones, and those of each lapse.
+    pub fn lists(&mut self) -> impl Iterator<Item = &mut Vec<Excuse>> {
+        self.lapses.iter_mut().map(|it| &mut it.excuses).chain([&mut self.current])
+    }
+
+    /// Takes some destinations out of all that are chosen, for good.
+    pub fn end(&mut self, holes: &Scope, is_chosen: impl Fn(&Terms) -> bool) {
+        self.lists().for_each(|it| remove(it, holes, &is_chosen));
+    }
+
+    pub fn tidy(&mut self) {
+        self.lists().for_each(tidy);
+        self.lapses.retain(|it| !it.excuses.is_empty());
+        self.lapses.iter_mut().for_each(|it| it.due = intersection(&it.due, &scope_of(&it.excuses)));
+        let all = self.lapses.iter().flat_map(|it| &it.excuses).chain(&self.current);
+        self.writes.keep(&all.map(|it| it.terms.change).collect());
+    }
+
+    /// Drops what needs steps or tables that retention has dropped. Says whether there was any.
+    pub fn forget_before(&mut self, oldest: Position) -> bool {
+        let count = self.lapses.len() + self.unread.len();
+        self.lapses.retain(|it| it.since >= oldest);
+        self.unread.retain(|it| it.through > oldest);
+        self.unread.iter_mut().for_each(|it| it.after = it.after.max(oldest));
+        self.lapses.len() + self.unread.len() < count
+    }
+
+    pub fn is_unfinished(&self) -> bool {
+        !self.unread.is_empty() || self.lapses.iter().any(|it| !it.due.ranges().is_empty())
+    }
+}
+
+impl Debts {
+    /// Whether the fault was expected for this header. It must have its paths.
+    pub fn accepts(&self, fault: &Fault, header: &Header) -> bool {
+        let is_owed = self.owed_since(header).is_some();
+        let own = self.excuses.current.iter().filter(|it| {
+            it.headers.iter().any(|it| it.hold(header)) && !(is_owed && *it.site() == Site::DeadEnd)
+        });
+        BySite::new(&Vec::from_iter(own.cloned())).covering(fault).next().is_some()
+            || self.accepted.iter().any(|it| it.holds(fault, header))
+    }
+
+    /// The destinations that have an excuse.
+    pub(super) fn excused(&self) -> Scope {
+        scope_of(&self.excuses.current)
+    }
+
+    /// Whether another sweep may excuse more, even if no step comes.
+    pub(crate) fn is_unfinished(&self) -> bool {
+        self.excuses.is_unfinished()
+    }
+
+    /// The positions whose tables a later sweep may need.
+    pub(super) fn held_for_excuses(&self) -> impl Iterator<Item = Position> {
+        let Excuses { lapses, unread, .. } = &self.excuses;
+        let own = lapses.iter().map(|it| it.since).chain(unread.iter().map(|it| it.after));
+        own.chain(self.held_for_an_upgrade())
+    }
+}
