@@ -170,6 +170,9 @@ impl<E: Excused> Carry<'_, E> {
             }
         }
         topics.retain(|it| self.only.is_none_or(|own| own.topic() == *it));
+        if topics.is_empty() {
+            return Outcomes::default();
+        }
         let (switches, mut outcomes) = (self.starts(walker, class), Outcomes::default());
         let comparison = Comparison::new(walker, class, &switches);
         let work = switches.len() + comparison.sides.before.graph.len() + comparison.sides.after.graph.len();
@@ -221,8 +224,9 @@ impl<E: Excused> Case<'_, E> {
         let excused = self.excused_of(bdd, before);
         let older = Vec::from_iter(zip(&before.all, &excused).map(|(it, &own)| bdd.minus(it.stands, own)));
         let (meant, unmeant) = (before.findings(bdd, &excused), before.findings(bdd, &older));
-        let older = zip(&before.all, older).filter(|it| !it.1.is_empty()).collect();
-        let sites = self.sites(bdd, after, (&older, &by_site(bdd, before, &excused)), [&meant, &unmeant]);
+        let older = Vec::from_iter(zip(&before.all, older).filter(|it| !it.1.is_empty()));
+        let was_excused = by_site(bdd, before, &excused);
+        let sites = self.sites(bdd, after, (&older, &was_excused), [&meant, &unmeant]);
         let failing = zip(&after.all, self.excused_of(bdd, after)).map(|(root, named)| {
             let Standing { kept, extended, brought, .. } = sites[&root.site];
             let lasting = bdd.or(kept, extended);
@@ -298,7 +302,7 @@ impl<E: Excused> Case<'_, E> {
         &self,
         bdd: &mut Bdd,
         after: &'a Roots,
-        (older, was_excused): (&Vec<(&Root, Set)>, &BTreeMap<Site, Set>),
+        (older, was_excused): (&[(&Root, Set)], &BTreeMap<Site, Set>),
         [meant, unmeant]: [&Marks; 2],
     ) -> BTreeMap<&'a Site, Standing<'a>> {
         let worse = self.worse(bdd, after, older, [meant, unmeant]);

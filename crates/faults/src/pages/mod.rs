@@ -286,6 +286,7 @@ impl Pages {
         let is_adopted = |it: &Inherited| it.is_adopted && conditions.awaits_a_resync;
         self.is_stale
             || self.asked.is_some()
+            || self.debts.is_unfinished()
             || self.debts.swept() != head.stored
             || !self.inherited.iter().all(is_adopted)
             || self.has_other_terms(head, conditions)

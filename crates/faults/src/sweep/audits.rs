@@ -9,13 +9,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_engine::{Engine, Excuses, MatchExcept};
+use hopcheck_engine::{Engine, Excuses, MatchExcept, Site};
 use hopcheck_model::{
     End, Expect, Fault, Header, Key, KeyRange, Kind, Match, Moment, Name, Scope, Violation,
 };
 
-use super::accepted::Accepted;
 use super::claims::Claims;
+use super::excuses::{BySite, Excuse};
 use super::headers::Headers;
 use super::hidden::route_over;
 use super::owed::{Demand, Owed, Part, step_of};
@@ -48,7 +48,7 @@ pub(super) struct Agenda<'a> {
     pub harmed: &'a [Scope],
     pub watches: &'a [Scope],
     pub waivers: &'a [Expect],
-    pub accepted: &'a [Accepted],
+    pub excuses: &'a [Excuse],
     /// What only seems to be delivered, by an unmodelled summary.
     pub unwanted: &'a [Part],
 }
@@ -65,14 +65,14 @@ pub(super) struct Findings {
     pub too_complex: BTreeSet<String>,
     /// The indices of the debts whose packets are all delivered or denied, after all.
     pub harmless: BTreeSet<usize>,
-    /// The root causes that count for some header, excused or not.
-    pub counted: BTreeSet<String>,
+    /// The sites of the root causes that count for some header, excused or not.
+    pub counted: BTreeSet<Site>,
 }
 
 struct Auditor<'a> {
     engine: &'a mut Engine,
     agenda: &'a Agenda<'a>,
-    by_cause: BTreeMap<&'a str, Vec<&'a Headers>>,
+    excuses: BySite<'a>,
     findings: Findings,
 }
 
@@ -85,11 +85,7 @@ struct Listing {
 }
 
 pub(super) fn audit(engine: &mut Engine, agenda: &Agenda) -> Findings {
-    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
-    for Accepted { cause, headers, .. } in agenda.accepted {
-        by_cause.entry(cause.as_str()).or_default().push(headers);
-    }
-    Auditor { engine, agenda, by_cause, findings: Findings::default() }.run()
+    Auditor { engine, agenda, excuses: BySite::new(agenda.excuses), findings: Findings::default() }.run()
 }
 
 impl Auditor<'_> {
@@ -149,8 +145,7 @@ impl Auditor<'_> {
         let (all, mut too_complex) = (audit.faults, audit.too_complex);
         let mut excuses = Excuses { common: self.agenda.waivers.to_vec(), ..Excuses::default() };
         for fault in &all {
-            let accepted = self.by_cause.get(fault.cause.as_str()).into_iter().flatten();
-            let accepted = accepted.flat_map(|it| it.matches_in(&part));
+            let accepted = self.excuses.covering(fault).flat_map(|it| it.matches_in(&part));
             let unwanted = self.unwanted_at(fault).map(MatchExcept::from);
             excuses.insert(&fault.cause, accepted.chain(unwanted));
         }
@@ -176,7 +171,7 @@ impl Auditor<'_> {
         self.findings.waived.extend(waived);
         let is_complete = too_complex.is_empty();
         self.findings.too_complex.extend(too_complex);
-        self.findings.counted.extend(excuses.own.into_keys());
+        self.findings.counted.extend(all.iter().map(Site::of));
         self.findings.standing.extend(unexcused.iter().cloned());
         Listing { unexcused, all, is_complete }
     }
@@ -342,10 +337,6 @@ pub(super) fn lacks_a_route(fault: &Fault) -> bool {
         && fault.witness.paths.iter().all(|it| it.end == End::NoRoute)
 }
 
-pub(super) fn lacks_a_live_port(fault: &Fault) -> bool {
-    fault.witness.paths.last().is_some_and(|it| it.end == End::NoLivePort)
-}
-
 /// The destinations that a cause can have: a null route's are its own.
 pub(super) fn reach_of(header: &Header, witness: &Violation) -> Scope {
     let path = witness.paths.last().filter(|it| it.end == End::Discard);
@@ -365,26 +356,4 @@ fn matches_of(owed: &Owed) -> impl Iterator<Item = MatchExcept> {
         .iter()
         .filter_map(move |it| fields.and(&Match::route(it.vrf, it.dst)))
         .map(MatchExcept::from)
-}
-
-/// Keeps each acceptance as far as it still has something to excuse. A rule that drops packets is
-/// meant for as long as it is there, even while nothing delivers them. A missing route is no rule,
-/// so it is meant only while it counts, and retired prefixes leave nothing behind.
-pub(super) fn lasting(
-    engine: &mut Engine,
-    mut accepted: Vec<Accepted>,
-    counted: &BTreeSet<String>,
-) -> Vec<Accepted> {
-    let within = union(accepted.iter().map(|it| &it.headers.within));
-    if accepted.iter().all(|it| counted.contains(&it.cause)) {
-        return accepted;
-    }
-    stand_in::want_all(engine, &within);
-    let audit = engine.audit_within(&within);
-    let rules = BTreeSet::from_iter(
-        audit.faults.iter().filter(|it| !lacks_a_route(it)).map(|it| &it.cause),
-    );
-    let is_unsure = !audit.too_complex.is_empty();
-    accepted.retain(|it| is_unsure || counted.contains(&it.cause) || rules.contains(&it.cause));
-    accepted
 }

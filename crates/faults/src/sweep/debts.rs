@@ -1,13 +1,14 @@
 //! What sweeps remember, since the present tables don't say it: which destinations are owed, and
 //! which faults were expected. It is stored in the log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hopcheck_ledger::{Entry, Ledger};
-use hopcheck_model::{Header, Name, Position, Scope};
+use hopcheck_model::{Name, Position, Scope};
 use serde::{Deserialize, Serialize};
 
 use super::accepted::{Accepted, Lapsed, Suspended};
+use super::excuses::Excuses;
 use super::headers::Headers;
 use super::owed::{Owed, Part};
 use super::ranges::as_prefixes;
@@ -45,14 +46,17 @@ pub struct Debts {
     /// What its own switch may have come to deny after it was lost on the way.
     pub(super) denied: Vec<Headers>,
 
+    pub(super) excuses: Excuses,
+    /// What an earlier release had in place of those, until the first sweep.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(super) accepted: Vec<Accepted>,
-    /// Those of them that took over while their destinations were down, and hold until those are back.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(super) provisional: Vec<Accepted>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(super) suspended: Vec<Suspended>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(super) lapsed: Vec<Lapsed>,
-    /// For headers with an acceptance, the digests of the losses that nobody expected.
-    pub(super) strays: Vec<(Header, BTreeSet<u64>)>,
-    /// After an upgrade: the steps from here through `swept` have yet to be read for what they expected.
+    /// The steps from here through `swept` have yet to be read for what they expected.
     pub(super) unread: Option<Position>,
 
     /// When the newest record that it has adopted was swept.
@@ -69,24 +73,18 @@ impl Debts {
         Self { swept, ..Self::default() }
     }
 
-    /// The same, but the first sweep accepts what those of them after `oldest` expected. It takes no
-    /// debts from them, since nothing says any more which of those a waiver retired.
-    pub fn upgraded_at(swept: Position, oldest: Position) -> Self {
-        Self { unread: (oldest < swept).then_some(oldest), ..Self::starting_at(swept) }
-    }
-
     pub fn swept(&self) -> Position {
         self.swept
     }
 
     /// Whether it differs in more than how far it has got.
     pub fn has_news_for(&self, older: &Debts) -> bool {
-        self.load != older.load || self.owes_otherwise(older) || self.accepts_otherwise(older)
+        self.load != older.load || self.owes_otherwise(older) || self.excuses != older.excuses
     }
 
     /// Once this is in the log, retention keeps the steps that the next sweep needs, if it has room.
     pub fn hold(&self) -> Entry {
-        Ledger::hold_for_sweeps(self.held_for_acceptances().fold(self.swept, Position::min))
+        Ledger::hold_for_sweeps(self.held_for_excuses().fold(self.swept, Position::min))
     }
 
     pub(crate) fn swept_ms(&self) -> u64 {
@@ -96,7 +94,7 @@ impl Debts {
     /// Adds another shard's part.
     pub(super) fn merge(&mut self, mut other: Debts) {
         self.merge_owed(&mut other);
-        self.merge_accepted(&mut other);
+        self.excuses.merge(std::mem::take(&mut other.excuses));
         self.merge_inherited(&mut other);
     }
 }

@@ -230,8 +230,7 @@ impl Nominations {
         if self.steps.values().any(|it| it.is_suspect) {
             return scope.clone();
         }
-        let Debts { losing, accepted, .. } = &sweep.debts;
-        let begun = union(accepted.iter().map(|it| &it.headers.within).chain([losing]));
+        let begun = union([&sweep.debts.excused(), &sweep.debts.losing]);
         let (begun, targets) = (intersection(&begun, scope), sweep.targets());
         let mut touched = Vec::new();
         for placed in window.steps().take_while(|_| !begun.ranges().is_empty()) {

@@ -74,7 +74,7 @@ pub(super) async fn audit(
     excuses.review(sweep, source, (&own, sweep.at), &mut reviews).await?;
 
     let mut usable = excuses.current.clone();
-    let missed = agenda.owed.iter().filter(|it| it.is_due()).map(|it| it.scope());
+    let missed = agenda.owed.iter().filter(|it| it.retired_by.is_empty()).map(|it| it.scope());
     let missed = union(Vec::from_iter(missed).iter().chain(agenda.fenced.iter().map(|it| &it.within)));
     excuses::remove(&mut usable, &missed, |it| it.site == Site::DeadEnd);
     let findings = audits::audit(engine, &Agenda { excuses: &usable, ..*agenda });
@@ -128,21 +128,37 @@ impl Replay<'_> {
         // The whole shard has a snapshot.
         let loaded = if is_broad { source.assignment.range.into() } else { scope.clone() };
         let mut engine = source.engine(loaded, from, window).await?;
+        let mut narrow = scope_of(self.followed(false));
         for Placed { position, step, .. } in window.steps() {
             yield_now().await;
-            if !step.footprint().touches(&scope) {
+            let expects = self.sweep.own_expects(position, &step);
+            let concerned = if self.is_eventful(position, &step, &expects) { &scope } else { &narrow };
+            if !step.footprint().touches(concerned) {
                 engine.apply(&step);
                 continue;
             }
-            let expects = self.sweep.own_expects(position, &step);
             let expected = intersection(&expected_by(&step, &expects, now.network()), &scope);
             let at = Position(position.0 - 1);
             self.excuses.review(self.sweep, source, (&expected, at), &mut self.reviews).await?;
             let excuses = self.excuses.current.clone();
             let turn = Turn { position, step: &step, expects: &expects, before: engine.snapshot(), excuses };
             self.take(&turn, &mut engine, &expected);
+            narrow = scope_of(self.followed(false));
         }
         Ok(())
+    }
+
+    /// Whether even wide excuses have to be carried across a step.
+    fn is_eventful(&self, position: Position, step: &Step, expects: &[Expect]) -> bool {
+        !expects.is_empty()
+            || step.intents.is_some()
+            || self.sweep.verdicts.is_an_alarm(position, step)
+            || self.excuses.writes.may_be_taken_back_by(step)
+    }
+
+    fn followed(&self, is_eventful: bool) -> impl Iterator<Item = &Excuse> {
+        let own = self.excuses.current.iter().filter(move |it| is_eventful || !it.terms.is_wide);
+        own.chain(self.excuses.lapses.iter().flat_map(|it| &it.excuses))
     }
 
     fn finish(self) -> (Excuses, bool) {
@@ -151,14 +167,10 @@ impl Replay<'_> {
 
     /// The destinations whose excuses the steps may alter, and whether those may be most of the shard.
     fn scope(&self, window: &Window, now: &Engine) -> (Scope, bool) {
-        let Excuses { current, lapses, writes, .. } = &self.excuses;
         let (mut routed, mut others, mut is_eventful, mut is_broad) = (Vec::new(), Vec::new(), false, false);
         for Placed { position, step, .. } in window.steps() {
             let expects = self.sweep.own_expects(position, &step);
-            is_eventful |= !expects.is_empty()
-                || step.intents.is_some()
-                || self.sweep.verdicts.is_an_alarm(position, &step)
-                || writes.may_be_taken_back_by(&step);
+            is_eventful |= self.is_eventful(position, &step, &expects);
             if !expects.is_empty() && position <= self.through {
                 let is_routed = step.footprint() != Footprint::Everything;
                 let is_plain = is_routed && expects.iter().all(|it| it.kind != Kind::Intent);
@@ -167,10 +179,8 @@ impl Replay<'_> {
             }
         }
         let routed = if routed.len() > FEW_STEPS { self.with_a_fault(now, &union(&routed)) } else { union(&routed) };
-        let all = current.iter().filter(|it| is_eventful || !it.terms.is_wide);
-        let all = Vec::from_iter(all.chain(lapses.iter().flat_map(|it| &it.excuses)));
-        is_broad |= all.iter().any(|it| it.terms.is_wide);
-        (union(others.iter().chain([&routed, &scope_of(all)])), is_broad)
+        is_broad |= self.followed(is_eventful).any(|it| it.terms.is_wide);
+        (union(others.iter().chain([&routed, &scope_of(self.followed(is_eventful))])), is_broad)
     }
 
     /// The classes in which the sweep would keep an excuse.

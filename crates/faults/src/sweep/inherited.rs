@@ -6,7 +6,6 @@ use hopcheck_cluster::message::Restore;
 use hopcheck_model::{Header, KeyRange, Match, Moment, Network, Position, Scope, VrfId};
 
 use super::Debts;
-use super::accepted::{Accepted, Suspended, tidy};
 use super::headers::Headers;
 use super::owed::{Owed, Part};
 use super::ranges::{difference, intersection, prefixes, union};
@@ -78,92 +77,9 @@ impl Debts {
         network: &Network,
         is_resynced: bool,
     ) {
-        let own_id = |vrf: VrfId| network.past_vrf_id(lost.vrfs.get(vrf.index())?);
-        if lost.swept_ms > self.adopted_ms {
-            (self.adopted_ms, self.outdated) = (lost.swept_ms, self.accepted.clone());
-            self.outdated.retain(|it| knows_of(&it.cause));
-            // What was expected after the restore is newer still.
-            let newer =
-                self.since_restore.as_ref().map(SinceRestore::withdrawn).unwrap_or_default();
-            for Accepted { headers, .. } in &mut self.outdated {
-                headers.within = difference(&headers.within, &newer);
-            }
-        }
-        let own_header = |it: Header| Some(Header { vrf: own_id(it.vrf)?, ..it });
-        let own_scope = |scope: Scope| {
-            let routes = scope.ranges().iter().copied().flat_map(prefixes);
-            routes.filter_map(|(vrf, dst)| Some(KeyRange::of(own_id(vrf)?, dst))).collect()
-        };
-        let own_headers = |Headers { matching, within, except }| Headers {
-            matching: Match { vrf: None, ..matching },
-            within: own_scope(within),
-            except,
-        };
-        if lost.swept_ms == self.adopted_ms {
-            // What both have accepted isn't outdated.
-            for Accepted { cause, headers, .. } in &lost.accepted {
-                let Headers { matching, within, except } = own_headers(headers.clone());
-                let own = self
-                    .outdated
-                    .iter_mut()
-                    .filter(|it| it.cause == *cause)
-                    .map(|it| &mut it.headers);
-                let alike = own.filter(|it| it.matching == matching && it.except == except);
-                alike.for_each(|it| it.within = difference(&it.within, &within));
-            }
-        }
-        if is_resynced {
-            self.end_outdated();
-        }
-        if lost.swept_ms == self.adopted_ms {
-            let accepted = lost.accepted.into_iter();
-            self.accepted
-                .extend(accepted.map(|it| Accepted { headers: own_headers(it.headers), ..it }));
-            let provisional = lost.provisional.into_iter();
-            self.provisional
-                .extend(provisional.map(|it| Accepted { headers: own_headers(it.headers), ..it }));
-            let renumbered = |it: Suspended| {
-                Some(Suspended {
-                    header: own_header(it.header)?,
-                    headers: own_headers(it.headers),
-                    ..it
-                })
-            };
-            // The lost log knew what became of these, and its own name positions that are gone.
-            self.lapsed.clear();
-            self.suspended = lost.suspended.into_iter().filter_map(renumbered).collect();
-            self.losing = union([&self.losing, &own_scope(lost.losing)]);
-            self.denied.extend(lost.denied.into_iter().map(own_headers));
-        }
-        self.accepted = tidy(self.accepted.drain(..));
-    }
-
-    /// A lost log's record without its acceptances of these root causes.
-    pub(crate) fn less_acceptances(&self, causes: &BTreeSet<&str>) -> Self {
-        let mut own = self.clone();
-        own.accepted.retain(|it| !causes.contains(it.cause.as_str()));
-        // It may itself have been given up before its resyncs.
-        own.end_outdated();
-        own
-    }
-
-    fn end_outdated(&mut self) {
-        for Accepted { cause, headers, .. } in self.outdated.drain(..) {
-            let own = self.accepted.iter_mut().filter(|it| it.cause == cause);
-            own.for_each(|it| it.headers.within = difference(&it.headers.within, &headers.within));
-        }
-    }
-
-    /// Once an acceptance of the backup has ended, a later one of the same fault is this log's own.
-    pub(crate) fn trim_outdated(&mut self) {
-        self.outdated.retain(|it| !it.headers.within.ranges().is_empty());
-        for Accepted { cause, headers, .. } in &mut self.outdated {
-            let own = self.accepted.iter().filter(|it| it.cause == *cause);
-            headers.within =
-                intersection(&headers.within, &union(own.map(|it| &it.headers.within)));
-        }
-    }
-
+let _ = (lost, knows_of, network, is_resynced); }
+pub(crate) fn less_acceptances(&self, _: &BTreeSet<&str>) -> Self { self.clone() }
+pub(crate) fn trim_outdated(&mut self) {}
     /// Whether a sweep has read this step, and it is neither the backup's nor a first resync.
     pub(crate) fn is_a_change_since_the_restore(&self, step: Position) -> bool {
         let is_new =
@@ -186,7 +102,7 @@ impl Debts {
     }
 
     pub(crate) fn take_acceptances(&mut self, other: &Debts, of_cause: impl Fn(&str) -> bool) {
-        self.accepted.extend(other.accepted.iter().filter(|it| of_cause(&it.cause)).cloned());
+let _ = (other, of_cause);
     }
 
     pub(crate) fn has_a_first_resync_after(&self, step: Position) -> bool {

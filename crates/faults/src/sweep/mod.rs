@@ -11,7 +11,7 @@
 //! | module | job |
 //! |---|---|
 //! | `debts` | what is remembered from one sweep to the next |
-//! | `owed`, `accepted`, `inherited` | its parts: what is owed, was expected, and comes from a lost log |
+//! | `owed`, `excuses`, `inherited` | its parts: what is owed, was expected, and comes from a lost log |
 //! | `shard` | the order of work for one shard |
 //! | `claims`, `hidden` | which destinations a switch has as its own, or had before an unmodelled route |
 //! | `moves` | what each step did on its own switches |
@@ -20,23 +20,22 @@
 //! | `ahead`, `restored` | what is owed before a sweep has said so, and retired since a restore |
 //! | `denials` | which losses go on counting behind a deny |
 //! | `expected` | the order of work for what was expected |
-//! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
-//! | `shuts` | which of those were expected only until a link is back |
-//! | `lapses` | which of many are expected again after an overlap |
+//! | `expected`, `older`, `writes` | which faults each step expected, less older ones, and until when |
+//! | `lapses` | which are expected again after a mistake has overlapped them |
+//! | `accepted` | the same, as earlier releases stored it |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
 //! | `unseen` | which switches their sources have lost sight of |
 //! | `lookback` | which destinations were broken before |
 //! | `supply`, `ranges`, `headers` | reading tables and steps; sets of destinations and of headers |
 
-mod acceptance;
 mod accepted;
 mod ahead;
 mod audits;
 mod claims;
-mod classes;
 mod debts;
 mod deliveries;
 mod denials;
+mod excuses;
 mod expected;
 mod headers;
 mod hidden;
@@ -52,11 +51,10 @@ mod payment;
 mod ranges;
 mod restored;
 mod shard;
-mod shuts;
 mod stand_in;
 mod supply;
-mod trail;
 mod unseen;
+mod writes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
@@ -64,7 +62,7 @@ use std::pin::pin;
 use futures::FutureExt;
 use hopcheck_cluster::message::{Assignment, Question, Response};
 use hopcheck_cluster::{ShardId, load_of, reads, waivers_in};
-use hopcheck_ledger::{Error, Head, Ledger};
+use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
     Expect, Fault, Header, Judgement, Key, KeyRange, Kind, Moment, Network, Position, Prefix,
     Reason, Row, Scope, Step, Target, Targets, Waiver,
@@ -76,7 +74,6 @@ pub(crate) use self::claims::prefix_in_doubt;
 pub use self::debts::Debts;
 pub use self::lookback::Lookback;
 pub(crate) use self::ranges::{intersection, union};
-pub use self::stand_in::faults_if_wanted;
 use self::supply::{FromLedger, Source};
 pub use self::supply::{Snapshot, Supplier, Unsupplied};
 pub(crate) use self::unseen::Unseen;
@@ -92,12 +89,14 @@ const STRETCH: u64 = 16_384;
 /// A step that was placed under a waiver is logged no later than this after its end.
 const LOGGING_US: u64 = 1_000_000;
 
+const VISITS_FOR_EXCUSES: usize = 2_000_000;
+
 /// The question.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sweep {
     debts: Debts,
     has_gap: bool,
-    /// Retention has dropped the steps that would bring an acceptance back.
+    /// Retention has dropped the steps that would bring an excuse back.
     #[serde(default)]
     has_lost_a_lapse: bool,
     /// The tables are audited as they were here.
@@ -117,8 +116,8 @@ pub struct Sweep {
     targets: Vec<Target>,
     granted: Vec<Granted>,
     verdicts: Verdicts,
-    /// After an upgrade, a sweep of the steps before it. Only what that accepts is kept.
-    earlier: Option<Box<Sweep>>,
+    /// How many vertices each shard may walk to tell what is excused. The default takes some seconds.
+    pub visits_for_excuses: usize,
 }
 
 /// A waiver's entry, which the steps in `(after, through]` carry.
@@ -137,10 +136,10 @@ struct Verdicts {
     /// Those that brought a loop.
     #[serde(default)]
     looping: Vec<Position>,
+    /// All that aren't safe, since the first step whose excuses have yet to be made. Each says whether
+    /// all its findings are known, and expected or waived.
+    alarms: Vec<(Position, bool)>,
     witnesses: VecDeque<Witnessed>,
-    /// There were more.
-    #[serde(default)]
-    is_cut_short: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -203,39 +202,27 @@ impl Sweep {
     pub(crate) fn up_to(
         at: Position,
         ledger: &Ledger,
-        debts: Debts,
-        now_ms: u64,
-    ) -> Result<Self, Error> {
-        let (_held, head) = (ledger.hold_history(), ledger.head());
-        let mut sweep = Self::through(at, (ledger, &head), debts, now_ms)?;
-        let upgraded = sweep.debts.swept;
-        if let Some(unread) = sweep.debts.unread.filter(|_| ledger.oldest() < upgraded) {
-            let debts = Debts::starting_at(unread);
-            sweep.earlier = Some(Self::through(upgraded, (ledger, &head), debts, now_ms)?.into());
-        }
-        Ok(sweep)
-    }
-
-    fn through(
-        at: Position,
-        (ledger, head): (&Ledger, &Head),
         mut debts: Debts,
         now_ms: u64,
     ) -> Result<Self, Error> {
+        let (_held, head) = (ledger.hold_history(), &ledger.head());
         let network = &head.setup.as_ref().ok_or(Error::NoNetwork)?.network;
         let load = load_of(head.base);
         if debts.load.is_some() && debts.load != load {
             debts = Debts::default();
         }
         let oldest = ledger.oldest();
-        let has_lost_a_lapse = debts.lapsed.extract_if(.., |it| it.since < oldest).count() > 0;
+        debts.upgrade_acceptances(network);
+        let has_lost_a_lapse = debts.excuses.forget_before(oldest);
         let has_gap = debts.swept < oldest;
         (debts.load, debts.swept) = (load, debts.swept.max(oldest).min(at));
-        let verdicts = Verdicts::read(ledger, network, debts.swept, at)?;
+        let mut verdicts = Verdicts::read(ledger, network, debts.swept, at)?;
+        let read = debts.excuses.unread.iter().map(|it| it.after).fold(debts.swept, Position::min);
+        verdicts.alarms.splice(..0, Verdicts::read(ledger, network, read, debts.swept)?.alarms);
         let mut granted = Vec::new();
         for waiver in waivers_in(head).into_iter().filter(|it| !it.is_for_unmodelled) {
             match ledger.position_at(waiver.expires_us.saturating_add(LOGGING_US)) {
-                Ok(through) if through > debts.swept => {
+                Ok(through) if through > read => {
                     granted.push(Granted { expect: waiver.expect, after: waiver.after, through })
                 }
                 Ok(_) | Err(Error::TimeNotRetained { .. }) => {}
@@ -258,7 +245,7 @@ impl Sweep {
             targets,
             granted,
             verdicts,
-            earlier: None,
+            visits_for_excuses: VISITS_FOR_EXCUSES,
         })
     }
 
@@ -274,11 +261,8 @@ impl Sweep {
         snapshots: Vec<Snapshot>,
         supplier: &mut impl Supplier,
     ) -> Result<Response, Unsupplied> {
-        let mut sweep: Sweep = stored::decode(question).expect("the leader has this protocol");
+        let sweep: Sweep = stored::decode(question).expect("the leader has this protocol");
         let source = &mut Source::new(supplier, assignment, snapshots);
-        if let Some(earlier) = sweep.earlier.take() {
-            sweep.debts.accepted.extend(shard::sweep(&earlier, source).await?.debts.accepted);
-        }
         let mut swept = shard::sweep(&sweep, source).await?;
         swept.broken = lookback::broken(&sweep, source).await;
         Ok(Response::Swept(stored::encode(&swept).into()))
@@ -355,6 +339,12 @@ impl Verdicts {
         self.may_have_lost(position) || self.looping.binary_search(&position).is_ok()
     }
 
+    /// Whether a step may have a new finding that it didn't expect by itself.
+    fn is_an_alarm(&self, position: Position, step: &Step) -> bool {
+        let own = self.alarms.binary_search_by_key(&position, |it| it.0);
+        own.is_ok_and(|it| !(self.alarms[it].1 && step.expect.is_empty()))
+    }
+
     /// A step's first witness for the loss of a header that was delivered.
     fn loss_at(&self, position: Position) -> Option<&Witnessed> {
         self.shown_at(position).find(|it| it.lost.is_some())
@@ -367,6 +357,8 @@ impl Verdicts {
     }
 
     fn note(&mut self, position: Position, judgement: &Judgement, network: &Network) {
+        let is_known = judgement.doubt.is_none() && judgement.suspected.is_empty();
+        self.alarms.push((position, is_known && !judgement.unexpected));
         let mut all = judgement.violations.iter().chain(&judgement.suspected);
         self.looping.extend(all.clone().any(|it| it.kind == Kind::Loop).then_some(position));
         if judgement.doubt == Some(Reason::TooComplex) || all.any(|it| it.kind == Kind::BlackHole) {
@@ -387,7 +379,6 @@ impl Verdicts {
             });
             if self.witnesses.len() > MOST_WITNESSES {
                 self.witnesses.pop_front();
-                self.is_cut_short = true;
             }
         }
     }

@@ -9,7 +9,7 @@ use super::audits::{Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
 use super::deliveries::{Nominations, Said};
 use super::denials::{self, Denials};
-use super::expected::{Audited, Expected};
+use super::expected::{self, Audited};
 use super::leaks::Leaks;
 use super::moves::{Moves, Survey, Switches};
 use super::owed::{Demand, Owed};
@@ -29,7 +29,6 @@ struct Past {
     denials: Denials,
     /// What each step moved that brought a black hole or a loop.
     harmed: Vec<Scope>,
-    expected: Expected,
     /// What a switch has come to claim, and what it had claimed before but lost for a while.
     gained: RangeMap<Arc<Moment>>,
     interrupted: RangeMap<()>,
@@ -107,13 +106,11 @@ pub(super) async fn sweep(
         harmed: &past.harmed,
         watches: &sweep.watches,
         waivers: &sweep.waivers,
-        accepted: &[],
+        excuses: &[],
         unwanted: &unwanted,
     };
-    let Audited { findings, debts, is_unsure } = past
-        .expected
-        .audit((sweep, &window), source, &mut engine, &agenda, (wanted, &claimed))
-        .await?;
+    let Audited { findings, excuses, is_unsure } =
+        expected::audit((sweep, &window), source, &mut engine, &agenda, &wanted).await?;
 
     let owed = owed.into_iter().enumerate().flat_map(|(index, it)| {
         match findings.harmless.contains(&index) {
@@ -140,7 +137,8 @@ pub(super) async fn sweep(
         denied: denials::within(denied, &losing),
         losing,
         since_restore,
-        ..debts
+        excuses,
+        ..Debts::default()
     };
     debts.carry_inherited(&sweep.debts);
     Ok(Swept {
@@ -226,7 +224,6 @@ impl Past {
             let is_harmful = sweep.verdicts.is_harmful(position);
             past.nominations.note(&occasion, &moves, is_harmful);
             past.harmed.extend(is_harmful.then(|| moves.destinations(occasion.network)));
-            past.expected.note_step(sweep, &occasion, &moves, (&past.account, &scope));
             unseen::follow(&mut past.unseen, (position, step), occasion.network);
             switches.declare(step);
         }

@@ -6,7 +6,7 @@
 
 use hopcheck_engine::{Engine, MatchExcept};
 use hopcheck_model::{
-    Action, Change, Edit, Fault, Filter, Header, Kind, Match, Network, Op, Prefix, Scope, Seq,
+    Action, Change, Edit, Fault, Filter, Kind, Match, Network, Op, Scope, Seq,
     Stage, Step, SwitchId,
 };
 
@@ -129,21 +129,9 @@ fn filter(id: &str, priority: i64, matching: Match, action: Action) -> Op {
     Op::SetFilter(Filter { id, stage: Stage::In, priority, ports: None, matching, action }.into())
 }
 
-/// The faults that a header would have if something delivered it, and if it were no local prefix.
-/// `None` if that is too complex.
-pub fn faults_if_wanted(engine: &mut Engine, header: &Header) -> Option<Vec<Fault>> {
-    if !engine.network().has_vrf(header.vrf) {
-        return Some(Vec::new());
-    }
-    want(engine, [Match::route(header.vrf, Prefix::host(header.family, header.dst)).into()]);
-    let faults = engine.faults_of(header);
-    want(engine, []);
-    faults
-}
-
 #[cfg(test)]
 mod tests {
-    use hopcheck_model::{Family, Interval, VrfId};
+    use hopcheck_model::{Family, Header, Interval, VrfId};
 
     use super::*;
 

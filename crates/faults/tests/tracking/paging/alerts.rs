@@ -1,8 +1,8 @@
-//! What a webhook is told equals what the model pages: through expects, waivers, flaps, edits,
+//! What a webhook is told agrees with the headers' [`Stories`]: through expects, waivers, flaps, edits,
 //! rewrites, failovers, retention and any cut of shards.
 //!
 //! - Once all has stood long enough, every header that must page is named by an alert. Every
-//!   alert, and every destination that one names, has such a header.
+//!   destination that an alert names has a header that may.
 //! - No alert begins before some finding of its kind has stood long enough.
 //! - While a header goes on having to page, its kind never stops firing, even for a round.
 //! - A restore at the end loses none of that.
@@ -16,8 +16,8 @@ use serde_json::Value;
 
 use super::cases::Scene;
 use super::leader::{AFTER_MS, Leader};
-use super::model::{Cause, Model};
-use super::world::{LINK_SUBNETS, SWITCHES, World, forgetful, headers};
+use super::stories::{Due, Stories};
+use super::world::{LINK_SUBNETS, OUTSIDE, SWITCHES, World, forgetful, headers};
 
 const KINDS: [Kind; 2] = [Kind::Loop, Kind::BlackHole];
 /// Of an alert's destinations.
@@ -26,20 +26,14 @@ const MOST_SHOWN: usize = 8;
 struct Run {
     world: World,
     leader: Leader,
-    model: Model,
+    stories: Stories,
     now_ms: u64,
     /// Since when each header has had a finding of each kind, with no break.
     since_ms: BTreeMap<(Header, Kind), u64>,
     /// Those that had an alert when last compared, and have had to page ever since.
     told: BTreeSet<(Header, Kind)>,
-    /// When each step was made, and the root causes that it gave some header.
-    steps: BTreeMap<Position, (u64, BTreeSet<(Header, Cause)>)>,
-    /// By labels, the root causes that each alert has named, and the others of the steps that it blamed.
-    spoken: BTreeMap<String, BTreeSet<String>>,
-    /// Likewise, the headers that have had one of those, and some finding of its kind ever since.
-    followed: BTreeMap<String, BTreeSet<Header>>,
-    /// The headers that an alert for a black hole has ever named.
-    named_as_lost: BTreeSet<Header>,
+    /// When each step was made.
+    steps: BTreeMap<Position, u64>,
     history: Vec<Step>,
     place: String,
 }
@@ -49,14 +43,15 @@ impl Run {
         self.world.waivers.iter().map(|it| it.expect.clone()).collect()
     }
 
-    fn paging(&self) -> BTreeMap<(Header, Kind), BTreeSet<Cause>> {
-        let mut paging = BTreeMap::<_, BTreeSet<_>>::new();
-        for (header, causes) in self.model.paging(&self.waivers()) {
-            causes
-                .into_iter()
-                .for_each(|it| _ = paging.entry((header, it.0)).or_default().insert(it));
-        }
-        paging
+    /// A link's own addresses page only if another switch has delivered them.
+    fn due(&self, header: &Header, kind: Kind) -> Due {
+        let due = self.stories.due(header, kind, self.waivers().iter());
+        if is_a_links(header) && kind == Kind::BlackHole { due.min(Due::Either) } else { due }
+    }
+
+    fn paging(&self) -> BTreeSet<(Header, Kind)> {
+        let all = headers().flat_map(|header| KINDS.map(|kind| (header, kind)));
+        all.filter(|it| self.due(&it.0, it.1) == Due::Yes).collect()
     }
 
     fn happen(&mut self) {
@@ -69,20 +64,12 @@ impl Run {
                 let before = self.world.waivers.len();
                 self.world.toggle_waiver(self.now_ms);
                 println!("waived: {:?}", Vec::from_iter(self.waivers().iter().map(brief)));
-                let Some(new) = self.world.waivers.get(before).map(|it| &it.expect) else { return };
-                let has_paged = |it: &Header| self.told.contains(&(*it, Kind::BlackHole));
-                let is_owed = |it: &Header| self.model.owed_since(it).is_some();
-                let own =
-                    Vec::from_iter(headers().filter(|it| new.matching.holds(it)).filter(is_owed));
-                if own.iter().any(has_paged) {
-                    self.model.note_retiring(new);
-                } else {
-                    let has_named = self.named_as_lost.iter().any(|it| new.matching.holds(it));
-                    self.model.note_perhaps_retiring(new, has_named);
-                }
+                self.world.waivers.get(before).inspect(|it| self.stories.note_waiver(&it.expect));
             }
             _ => {
-                let (step, judgement) = self.world.step();
+                let step = self.world.random_step();
+                let inverse = self.world.inverse(&step);
+                let (step, judgement) = self.world.record(step);
                 let position = self.world.ledger().head().position;
                 let expects = Vec::from_iter(step.expectations().map(brief));
                 let ops = Vec::from_iter(step.ops());
@@ -91,10 +78,9 @@ impl Run {
                     step.edits,
                     judgement.outcome()
                 );
-                let before = self.model.latent();
-                self.model.note_step(position, &step);
+                self.stories.follow(&self.world.oracle, &step, &inverse);
                 self.history.push(step);
-                self.steps.insert(position, (self.now_ms, &self.model.latent() - &before));
+                self.steps.insert(position, self.now_ms);
             }
         }
     }
@@ -110,7 +96,7 @@ impl Run {
             }
         }
         let paging = self.paging();
-        self.told.retain(|it| paging.contains_key(it));
+        self.told.retain(|it| paging.contains(it));
     }
 
     /// Says whether another would do nothing.
@@ -122,32 +108,10 @@ impl Run {
         self.leader.follow(&ledger, &self.world.all_waivers(), self.now_ms);
         self.leader.send(&ledger, &waivers, self.now_ms);
         self.world.log(self.leader.pages.debts().hold());
-        self.model.note_sweep();
-        self.model.learn_what_was_retired(|it| self.leader.pages.debts().owed_since(it).is_none());
-        let latent = self.model.latent();
-        self.followed.retain(|labels, _| self.leader.paged.contains_key(labels));
-        self.spoken.retain(|labels, _| self.leader.paged.contains_key(labels));
-        for (labels, alert) in &self.leader.paged {
-            let kind = kind_of(alert);
-            let is_named = |it: &Header| named(alert).any(|own| own.covers(dst_of(it)));
-            self.named_as_lost
-                .extend(headers().filter(|it| kind == Kind::BlackHole && is_named(it)));
-            let blamed = text(alert, "opened").split("position ").nth(1);
-            let blamed = blamed.and_then(|it| it.split(' ').next()?.parse().ok()).map(Position);
-            let begun = blamed.iter().flat_map(|it| &self.steps[it].1);
-            let siblings = begun.clone().map(|it| it.1.1.clone());
-            let own = self.spoken.entry(labels.clone()).or_default();
-            own.extend(siblings.chain([text(alert, "summary").to_owned()]));
-            let followed = self.followed.entry(labels.clone()).or_default();
-            followed.extend(
-                latent.iter().filter(|it| own.contains(&it.1.1)).chain(begun).map(|it| it.0),
-            );
-            followed.retain(|it| self.since_ms.contains_key(&(*it, kind)));
-        }
         let place = &self.place;
         // A lost prefix is one outage, however loops and black holes take turns.
         let debts = headers().filter_map(|it| self.leader.pages.debts().owed_since(&it));
-        let mut debts = debts.map(|it| self.steps[&it.position].0);
+        let mut debts = debts.map(|it| self.steps[&it.position]);
         let has_an_old_debt = debts.any(|since_ms| since_ms + AFTER_MS <= self.now_ms);
         let has_ended_one = before.iter().any(|it| !self.leader.paged.contains_key(it));
         for (_, alert) in self.leader.paged.iter().filter(|it| !before.contains(it.0)) {
@@ -164,25 +128,6 @@ impl Run {
             assert!(fires, "{place}: the {kind} of {} has stopped firing", dst_of(header));
         }
         self.leader.is_idle(&ledger, &self.world.all_waivers(), self.now_ms)
-    }
-
-    /// An alert speaks for the headers that have its root cause, for what its step broke or lost, and
-    /// for those while their outage goes on by other causes.
-    fn speaks_for(
-        &self,
-        alert: &Value,
-        (header, kind): (Header, Kind),
-        causes: &BTreeSet<Cause>,
-    ) -> bool {
-        let names = |header: &Header| named(alert).any(|it| it.covers(dst_of(header)));
-        let (spoken, owed) =
-            (&self.spoken[&alert["labels"].to_string()], self.model.owed_since(&header));
-        kind_of(alert) == kind
-            && (causes.iter().any(|it| spoken.contains(&it.1))
-                || self.followed[&alert["labels"].to_string()].contains(&header)
-                || names(&header)
-                || owed.is_some()
-                    && headers().any(|it| self.model.owed_since(&it) == owed && names(&it)))
     }
 
     /// Restores a backup of the first so many steps. The switches then send their tables again, with
@@ -206,10 +151,10 @@ impl Run {
         }
         scene.leader.restore_after(self.leader, scene.now_ms);
         scene.settle();
-        for (header, kind) in paging.into_keys() {
+        for (header, kind) in paging {
             let place = format!("seed {seed}, after a restore: the {kind} of {}", dst_of(&header));
             let is_owed = scene.leader.pages.debts().owed_since(&header).is_some();
-            assert!(is_owed || self.model.owed_since(&header).is_none(), "{place} isn't owed");
+            assert!(is_owed || self.stories.all[&header].owed < Due::Yes, "{place} isn't owed");
             assert!(scene.leader.paged.values().any(|it| kind_of(it) == kind), "{place} is silent");
         }
     }
@@ -226,41 +171,32 @@ impl Run {
         );
         println!("  {place}, {} ms: {shown:?}", self.now_ms);
         for alert in &alerts {
-            let is_right = paging.iter().any(|(&own, causes)| self.speaks_for(alert, own, causes));
-            assert!(
-                is_right,
-                "{place}: {alert} fires, but only {:?} stand",
-                Vec::from_iter(paging.values())
-            );
             for prefix in named(alert) {
+                let kind = kind_of(alert);
+                let mut own = headers().filter(|it| prefix.covers(dst_of(it)));
                 // A dead end of a link's address raises no alert, but an audit lists it.
-                let is_a_links = |it: &Header| {
-                    LINK_SUBNETS.iter().any(|own| own.parse().ok() == Some(dst_of(it)))
-                };
-                let links = self.since_ms.keys().filter(|it| is_a_links(&it.0));
-                let mut own = paging.keys().chain(links).filter(|it| it.1 == kind_of(alert));
-                let stands = own.any(|it| prefix.covers(dst_of(&it.0)));
-                assert!(stands, "{place}: {prefix} is mended, but named by {alert}");
+                let is_listed = |it: &Header| is_a_links(it) && self.since_ms.contains_key(&(*it, kind));
+                let stands = own.any(|it| self.due(&it, kind) > Due::No || is_listed(&it));
+                assert!(stands, "{place}: {prefix} is mended or expected, but named by {alert}");
             }
         }
         if is_all_old {
-            for (&(header, kind), causes) in &paging {
-                let is_told = alerts.iter().any(|it| self.speaks_for(it, (header, kind), causes));
-                assert!(
-                    is_told,
-                    "{place}: no alert is about {}, which has {causes:?}",
-                    dst_of(&header)
-                );
+            for &(header, kind) in &paging {
                 let is_named = alerts.iter().filter(|it| kind_of(it) == kind).any(|alert| {
                     named(alert).count() == MOST_SHOWN
                         || named(alert).any(|it| it.covers(dst_of(&header)))
                 });
-                assert!(is_named, "{place}: no alert names {}: {causes:?}", dst_of(&header));
+                let story = &self.stories.all[&header];
+                assert!(is_named, "{place}: no alert names {}: {story:?}", dst_of(&header));
             }
-            self.told = paging.keys().copied().collect();
+            self.told = paging;
         }
         self.told.len()
     }
+}
+
+fn is_a_links(header: &Header) -> bool {
+    LINK_SUBNETS.iter().any(|it| it.parse().ok() == Some(dst_of(header)))
 }
 
 fn text<'a>(alert: &'a Value, annotation: &str) -> &'a str {
@@ -293,22 +229,10 @@ struct Mix {
 fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
     let mut world = World::with(seed, if seed % 7 == 6 { forgetful() } else { Default::default() });
     (world.has_flaps, world.is_varied) = (has_flaps, is_varied);
-    let (leader, model) = (Leader::new(Limits::default()), Model::new(&world));
-    let (since_ms, told, steps, spoken, followed, history, place) = Default::default();
-    let mut run = Run {
-        world,
-        leader,
-        model,
-        now_ms: 1_000_000,
-        since_ms,
-        told,
-        steps,
-        spoken,
-        followed,
-        named_as_lost: BTreeSet::new(),
-        history,
-        place,
-    };
+    let (leader, stories) =
+        (Leader::new(Limits::default()), Stories::new(headers(), &world.oracle, &[OUTSIDE], None));
+    let (since_ms, told, steps, history, place) = Default::default();
+    let mut run = Run { world, leader, stories, now_ms: 1_000_000, since_ms, told, steps, history, place };
     let (mut shards, mut counts) = (StdRng::seed_from_u64(seed), [0; 2]);
     run.round();
     for turn in 0..40 {

@@ -1,21 +1,15 @@
-//! Random histories, judged by the manual's words and the from-scratch checker's findings alone.
-//!
-//! The judge knows nothing of rules, root causes or sweeps. A finding is *unexpected* if the step
-//! that began it had no `expect` for it. It must page while its header is delivered or owed, and a
-//! header with no such finding must be silent. Where the manual leaves a choice, either will do.
+//! Random histories of a fabric with rewrites, filters and an intent, judged by their [`Stories`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{
-    Action, Edit, End, Header, Key, Kind, Op, Prefix, Row, Step, SwitchId, VrfId,
-};
-use hopcheck_oracle::{Finding, Oracle};
+use hopcheck_model::{Action, Edit, Header, Key, Kind, Op, Prefix, Step, VrfId};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
 use super::cases::Scene;
 use super::fabric::{AGGREGATE, Fabric, LEAVES, RACKS, SPINES, TUNNELLED, VIP, expect, via};
 use super::overlaps::filter;
+use super::stories::{Due, Stories};
 use super::world::{change, port, route, unroute};
 
 const KINDS: [Kind; 4] = [Kind::BlackHole, Kind::Loop, Kind::Inconsistent, Kind::Intent];
@@ -26,146 +20,80 @@ const PREFIXES: [&str; 6] = [RACKS[0], RACKS[1], VIP, TUNNELLED[0], TUNNELLED[1]
 const OTHERS: [&str; 4] = [RACKS[2], "10.1.9.0", "10.9.0.0", "8.0.0.0"];
 const PORTS: [u16; 3] = [0, 80, 443];
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Due {
-    #[default]
-    No,
-    /// Only a warning may come.
-    Mild,
-    Either,
-    Yes,
+#[derive(Clone, Copy)]
+struct Mix {
+    is_firewalled: bool,
+    has_uplink_shuts: bool,
+    /// A sweep can walk only one class of each sort.
+    is_starved: bool,
 }
 
-/// What has happened to one header.
-#[derive(Debug, Default)]
-struct Story {
-    /// Whether each standing finding is unexpected. A later `expect` may or may not cover it.
-    findings: BTreeMap<Finding, Due>,
-    is_delivered: bool,
-    lacks_a_route: bool,
-    owed: Due,
-    /// Its delivery ended as its own switch came to deny all of its rack, and nobody meant it to be gone.
-    is_fenced: bool,
-}
-
-impl Story {
-    fn follow(&mut self, header: &Header, oracle: &Oracle, step: &Step) {
-        let is_expected =
-            |kind| step.expectations().any(|it| it.kind == kind && it.matching.holds(header));
-        let old = std::mem::take(&mut self.findings);
-        for finding in oracle.all_findings_of(header) {
-            let due = match (old.get(&finding), is_expected(finding.kind)) {
-                (Some(&due), true) => due.min(Due::Either),
-                (Some(&due), false) => due,
-                (None, true) => Due::No,
-                (None, false) => Due::Yes,
-            };
-            self.findings.insert(finding, due);
-        }
-        let was_delivered = std::mem::replace(&mut self.is_delivered, is_delivered(header, oracle));
-        let mut losses =
-            self.findings.keys().filter(|it| matches!(it.kind, Kind::BlackHole | Kind::Loop));
-        let had_a_loss = losses.clone().any(|it| old.get(it) > Some(&Due::No));
-        self.owed = match (was_delivered, is_expected(Kind::BlackHole)) {
-            _ if self.is_delivered => Due::No,
-            (true, false) if losses.any(|it| it.row != Row::CutsOff && !old.contains_key(it)) => {
-                Due::Yes
-            }
-            (true, false) => Due::Either,
-            (true, true) if had_a_loss => Due::Either,
-            (_, true) => self.owed.min(Due::Either),
-            (false, false) => self.owed,
-        };
-        self.follow_fence(header, step, was_delivered, is_expected(Kind::BlackHole));
-        // A missing route is meant only while it counts, so a prefix that comes back may begin afresh.
-        if self.lacks_a_route && !was_delivered && self.is_delivered {
-            let losses = self.findings.iter_mut().filter(|it| it.0.kind == Kind::BlackHole);
-            losses.for_each(|(_, due)| *due = Due::Either.max(*due));
-        }
-        self.lacks_a_route = ends(header, oracle).iter().any(|it| it.1 == End::NoRoute);
-    }
-
-    /// A deny excuses a rack's loss only for as long as it stands.
-    fn follow_fence(
-        &mut self,
-        header: &Header,
-        step: &Step,
-        was_delivered: bool,
-        is_expected: bool,
-    ) {
-        let is_its = |it: &&str| it.parse::<Prefix>().unwrap().holds(header.family, header.dst);
-        let Some(rack) = RACKS.iter().position(is_its) else { return };
-        let id = json!({"dst": RACKS[rack]}).to_string();
-        let fence = step.ops().filter(|it| it.0.index() == rack).find_map(|(_, op)| match op {
-            Op::SetFilter(it) if it.id == id => Some(it.action == Action::Deny),
-            Op::DeleteFilter { id: own } if *own == id => Some(false),
-            _ => None,
-        });
-        self.is_fenced |= was_delivered && fence == Some(true);
-        self.is_fenced &= !self.is_delivered && !is_expected;
-        if self.is_fenced && fence == Some(false) {
-            (self.owed, self.is_fenced) = (Due::Yes, false);
-        }
-    }
-
-    fn due(&self, kind: Kind) -> Due {
-        let wanted = if self.is_delivered { Due::Yes } else { self.owed };
-        let has_a_dead_end = self.findings.keys().any(|it| it.row == Row::DeadEnd);
-        let least = if has_a_dead_end { Due::Either } else { Due::Mild };
-        let counts = if kind == Kind::BlackHole { wanted.max(least) } else { Due::Yes };
-        let own = self.findings.iter().filter(|it| it.0.kind == kind);
-        own.map(|(_, &due)| due.min(counts)).max().unwrap_or_default()
-    }
-}
-
-fn ends(header: &Header, oracle: &Oracle) -> Vec<(SwitchId, End)> {
-    oracle.ends_from(header, &Vec::from_iter(oracle.network().switches().map(|it| it.0)))
-}
-
-/// A declared bridge delivers nothing that is another's.
-fn is_delivered(header: &Header, oracle: &Oracle) -> bool {
-    let is_bridged = |switch| oracle.route_of(switch, header) == AGGREGATE.parse().ok();
-    ends(header, oracle).iter().any(|it| it.1 == End::Delivered && !is_bridged(it.0))
-}
+const PLAIN: Mix = Mix { is_firewalled: false, has_uplink_shuts: false, is_starved: false };
+const FIREWALLED: Mix = Mix { is_firewalled: true, ..PLAIN };
 
 struct Trial {
     scene: Scene,
     switches: Vec<&'static str>,
-    stories: BTreeMap<Header, Story>,
+    mix: Mix,
+    stories: Stories,
+    /// Those whose delivery ended as their own switch came to deny all of its rack, with no `expect`.
+    fenced: BTreeSet<Header>,
     undos: Vec<Step>,
     rng: StdRng,
 }
 
 impl Trial {
-    fn new(seed: u64, is_firewalled: bool) -> Self {
+    fn new(seed: u64, mix: Mix) -> Self {
         let fabric =
             if seed.is_multiple_of(2) { Fabric::new().with_border() } else { Fabric::new() };
         let fabric =
             if seed % 5 == 4 { fabric.with_bridge() } else { fabric.with_vip().with_tunnels() };
-        let fabric = if is_firewalled { fabric.with_firewall() } else { fabric };
+        let fabric = if mix.is_firewalled { fabric.with_firewall() } else { fabric };
         let headers = PREFIXES.iter().chain(&OTHERS).flat_map(|it| {
             let dst: Prefix = it.parse().unwrap();
             PORTS.map(|dport| Header { dport, ..Header::to(VrfId(0), dst.family(), dst.bits()) })
         });
-        let mut own = Self {
-            scene: fabric.scene(),
-            switches: fabric.tables.iter().map(|it| it.0).collect(),
-            stories: headers.map(|it| (it, Story::default())).collect(),
-            undos: Vec::new(),
-            rng: StdRng::seed_from_u64(seed),
-        };
+        let mut scene = fabric.scene();
+        scene.leader.visits = mix.is_starved.then_some(1);
         if seed.is_multiple_of(3) {
             let intent =
                 json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[1]}});
-            own.scene.world.declare(&intent);
+            scene.world.declare(&intent);
         }
-        own.follow(&Step::default());
-        own
+        let rewritten = [VIP, TUNNELLED[0], TUNNELLED[1]];
+        Self {
+            stories: Stories::new(headers, &scene.world.oracle, &rewritten, Some(AGGREGATE)),
+            fenced: BTreeSet::new(),
+            scene,
+            switches: fabric.tables.iter().map(|it| it.0).collect(),
+            mix,
+            undos: Vec::new(),
+            rng: StdRng::seed_from_u64(seed),
+        }
     }
 
-    fn follow(&mut self, step: &Step) {
-        let oracle = &self.scene.world.oracle;
-        self.stories.iter_mut().for_each(|(header, it)| it.follow(header, oracle, step));
+    fn follow(&mut self, step: &Step, inverse: &Step) {
+        let delivered = self.stories.all.iter().filter(|it| it.1.is_delivered).map(|it| *it.0);
+        let delivered = BTreeSet::from_iter(delivered);
+        self.stories.follow(&self.scene.world.oracle, step, inverse);
+        // A deny excuses a rack's loss only for as long as it stands.
+        for (header, story) in &mut self.stories.all {
+            let is_its = |it: &&str| it.parse::<Prefix>().unwrap().holds(header.family, header.dst);
+            let Some(rack) = RACKS.iter().position(is_its) else { continue };
+            let id = json!({"dst": RACKS[rack]}).to_string();
+            let fence = step.ops().filter(|it| it.0.index() == rack).find_map(|(_, op)| match op {
+                Op::SetFilter(it) if it.id == id => Some(it.action == Action::Deny),
+                Op::DeleteFilter { id: own } if *own == id => Some(false),
+                _ => None,
+            });
+            self.fenced.extend((delivered.contains(header) && fence == Some(true)).then_some(*header));
+            if story.is_delivered || step.expectations().any(|it| it.matching.holds(header)) {
+                self.fenced.remove(header);
+            }
+            if fence == Some(false) && self.fenced.remove(header) {
+                story.owed = Due::Yes;
+            }
+        }
     }
 
     fn harm(&mut self) -> Step {
@@ -203,6 +131,11 @@ impl Trial {
                 step.changes =
                     self.switches.iter().map(|it| change(network, it, ops.clone())).collect();
             }
+            5 | 6 if self.mix.has_uplink_shuts => {
+                let links = *[&["up1"][..], &["up2"], &["up1", "up2"]].choose(rng).unwrap();
+                let ops = links.iter().flat_map(|it| port(it, false));
+                step = change(network, leaf, ops.collect()).into();
+            }
             _ => {}
         }
         if rng.random_ratio(1, 3) {
@@ -225,10 +158,10 @@ impl Trial {
                 let dst = *[RACKS[0], VIP, "0.0.0.0/0"].choose(&mut self.rng).unwrap();
                 println!("{dst} is waived");
                 self.scene.waive(dst);
-                let matching = expect(Kind::BlackHole, dst).matching;
-                let own = self.stories.iter_mut().filter(|it| matching.holds(it.0));
-                for (_, story) in own.filter(|_| PREFIXES.contains(&dst)) {
-                    (story.owed, story.is_fenced) = (story.owed.min(Due::Either), false);
+                if PREFIXES.contains(&dst) {
+                    let waiver = expect(Kind::BlackHole, dst);
+                    self.stories.note_waiver(&waiver);
+                    self.fenced.retain(|it| !waiver.matching.holds(it));
                 }
             }
             _ => {
@@ -237,22 +170,19 @@ impl Trial {
                     false => self.harm(),
                 };
                 let expects = Vec::from_iter(step.expectations().cloned());
+                let inverse = self.scene.world.inverse(&step);
                 let (step, judgement) = self.scene.world.record(step);
                 let position = self.scene.world.ledger().head().position;
                 let (ops, meant) =
                     (Vec::from_iter(step.ops()), expects.first().map(super::alerts::brief));
                 println!("{position}: {ops:?} {:?} {meant:?}: {}", step.edits, judgement.outcome());
-                self.follow(&step);
+                self.follow(&step, &inverse);
             }
         }
     }
 
     fn due(&self, header: &Header, kind: Kind) -> Due {
-        let mut waived = self.scene.world.waivers.iter().map(|it| &it.expect);
-        match waived.any(|it| it.kind == kind && it.matching.holds(header)) {
-            true => Due::No,
-            false => self.stories[header].due(kind),
-        }
+        self.stories.due(header, kind, self.scene.world.waivers.iter().map(|it| &it.expect))
     }
 
     /// Returns how many headers had to page, and how many to be silent although they had a finding.
@@ -264,7 +194,7 @@ impl Trial {
             let alerts = alerts.filter(|it| it["labels"]["kind"] == kind.to_string());
             let is_grave =
                 |it: &Value| it["labels"]["severity"] == "critical" || kind == Kind::Inconsistent;
-            for (header, story) in &self.stories {
+            for (header, story) in &self.stories.all {
                 let names_it =
                     |it| named(it).iter().any(|own| own.holds(header.family, header.dst));
                 let due = self.due(header, kind);
@@ -281,7 +211,7 @@ impl Trial {
             }
             for alert in alerts {
                 let due_of = |dst: Prefix| {
-                    let own = self.stories.keys().filter(|it| dst.holds(it.family, it.dst));
+                    let own = self.stories.all.keys().filter(|it| dst.holds(it.family, it.dst));
                     own.map(|it| self.due(it, kind)).max().unwrap_or_default()
                 };
                 let all = BTreeMap::from_iter(named(alert).into_iter().map(|it| (due_of(it), it)));
@@ -289,7 +219,7 @@ impl Trial {
                     || is_grave(alert) && all.keys().all(|it| *it < Due::Either)
                 {
                     let own = self
-                        .stories
+                        .stories.all
                         .iter()
                         .filter(|it| all.values().any(|own| own.holds(it.0.family, it.0.dst)));
                     let own = Vec::from_iter(own.map(|it| it.1));
@@ -306,12 +236,12 @@ fn named(alert: &Value) -> BTreeSet<Prefix> {
     words.filter_map(|it| it.parse().ok()).collect()
 }
 
-fn check(seed: u64, is_firewalled: bool) -> Result<[usize; 2], String> {
-    let (mut trial, mut counts) = (Trial::new(seed, is_firewalled), [0; 2]);
+fn check(seed: u64, mix: Mix) -> Result<[usize; 2], String> {
+    let (mut trial, mut counts) = (Trial::new(seed, mix), [0; 2]);
     let chance = [1.0, 0.5, 0.2][seed as usize / 30 % 3];
     for _ in 0..24 {
         trial.happen();
-        let cuts = trial.stories.keys().filter(|it| it.dport == 0 && trial.rng.random_ratio(1, 10));
+        let cuts = trial.stories.all.keys().filter(|it| it.dport == 0 && trial.rng.random_ratio(1, 10));
         trial.scene.leader.cuts = cuts.map(Key::of).collect();
         if trial.rng.random_bool(chance) {
             let [due, meant] = trial.judge().map_err(|it| format!("seed {seed}: {it}"))?;
@@ -321,10 +251,10 @@ fn check(seed: u64, is_firewalled: bool) -> Result<[usize; 2], String> {
     Ok(counts)
 }
 
-fn check_all(is_firewalled: bool) {
+fn check_all(mix: Mix) {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let seeds = number("HOPCHECK_FIRST_SEED", 0)..number("HOPCHECK_SEEDS", 90);
-    let results = Vec::from_iter(seeds.map(|it| check(it, is_firewalled)));
+    let results = Vec::from_iter(seeds.map(|it| check(it, mix)));
     let wrong = Vec::from_iter(results.iter().filter_map(|it| it.clone().err()));
     assert!(wrong.is_empty(), "{} histories are wrong:\n{}", wrong.len(), wrong.join("\n"));
     let [due, meant] = [0, 1].map(|at| results.iter().flatten().map(|it| it[at]).sum::<usize>());
@@ -333,45 +263,65 @@ fn check_all(is_firewalled: bool) {
 
 #[test]
 fn every_unexpected_outage_pages_and_nothing_else_does() {
-    check_all(false);
+    check_all(PLAIN);
 }
 
 #[test]
 fn so_it_is_beside_a_rack_that_admits_only_its_uplinks() {
-    check_all(true);
+    check_all(FIREWALLED);
+}
+
+#[test]
+fn so_it_is_when_uplinks_are_shut() {
+    check_all(Mix { has_uplink_shuts: true, ..PLAIN });
+}
+
+#[test]
+fn so_it_is_with_both() {
+    check_all(Mix { has_uplink_shuts: true, ..FIREWALLED });
+}
+
+#[test]
+fn so_it_is_with_tiny_budgets() {
+    check_all(Mix { has_uplink_shuts: true, is_starved: true, ..PLAIN });
+}
+
+#[test]
+fn so_it_is_with_all_of_that() {
+    check_all(Mix { has_uplink_shuts: true, is_starved: true, ..FIREWALLED });
 }
 
 #[test]
 fn an_expected_break_for_one_port_is_silent_after_three_overlapping_outages() {
     for seed in [147, 324] {
-        check(seed, false).unwrap();
+        check(seed, PLAIN).unwrap();
     }
 }
 
 #[test]
 fn so_is_an_expected_fault_for_one_port_in_a_sweep_with_no_new_step() {
-    check(397, false).unwrap();
+    check(397, PLAIN).unwrap();
 }
 
 #[test]
 #[should_panic(expected = "a needless page")]
 fn known_issue_ports_that_a_firewall_always_denied_are_never_critical() {
     for seed in [263, 564, 781] {
-        check(seed, true).unwrap();
+        check(seed, FIREWALLED).unwrap();
     }
 }
 
 #[test]
 fn a_translated_address_pages_beside_overlapping_faults() {
     for seed in [566, 696, 877, 955] {
-        check(seed, false).unwrap();
+        check(seed, PLAIN).unwrap();
     }
 }
 
 #[test]
 fn but_only_warns_once_its_dead_end_is_gone_if_it_was_retired() {
     for seed in [427, 991] {
-        check(seed, false).unwrap();
+        check(seed, PLAIN).unwrap();
     }
 }
 
@@ -379,6 +329,6 @@ fn but_only_warns_once_its_dead_end_is_gone_if_it_was_retired() {
 #[should_panic(expected = "is silent")]
 fn known_issue_a_rewritten_address_pages_beside_a_firewalled_rack() {
     for seed in [143, 273, 291, 471, 693, 737, 883] {
-        check(seed, true).unwrap();
+        check(seed, FIREWALLED).unwrap();
     }
 }

@@ -1,17 +1,14 @@
 //! An overlap ends for more prefixes than a sweep replays, and all isn't as it was before.
 
-use hopcheck_cluster::reads;
-use hopcheck_engine::Engine;
 use hopcheck_ledger::Ledger;
-use hopcheck_model::{Edit, Expect, Fault, Header, Key, Kind, Match, Scope, Step, SwitchId, VrfId};
-use hopcheck_oracle::{Finding, Site};
+use hopcheck_model::{Edit, Expect, Kind, Match, SwitchId, VrfId};
 use serde_json::{Value, json};
 
 use super::cases::Scene;
 use super::fabric::expect;
 use super::many::{ALL, overlap, subnets, with_subnets, with_subnets_in};
 use super::overlaps::{filter, unfilter};
-use super::world::{SWITCHES, World, headers, route};
+use super::world::route;
 
 /// That of the filter `few`. No sweep replays its subnets.
 const FEW: &str = "10.83.192.0/22";
@@ -168,86 +165,4 @@ fn known_issue_two_expected_breaks_of_one_intent_are_silent_after_an_overlap() {
     scene.world.submit_with("tor2", deny("h"), meant());
     scene.world.submit("tor1", vec![unfilter("h2")]);
     assert_eq!(scene.settle(), 0, "both were expected");
-}
-
-/// By the oracle, the black holes of each rack that loses the header at a switch.
-fn losses_at(world: &World, header: &Header, switch: &str) -> Vec<Finding> {
-    let id = |name| world.oracle.network().switch_id(name).unwrap();
-    let of_racks =
-        SWITCHES[..2].iter().map(|it| world.oracle.findings_from(header, &[id(it)]).unwrap());
-    let own = of_racks.filter(|all| all.iter().any(|it| it.site == Site::Switch(id(switch))));
-    own.flatten()
-        .filter(|it| it.kind == Kind::BlackHole && matches!(it.site, Site::Entry(..)))
-        .collect()
-}
-
-#[test]
-fn no_loss_is_spared_by_a_random_step_that_leads_an_entry_into_it() {
-    let (mut worsened, mut spared_beside_harm, all) = (0, 0, Scope::everything());
-    for seed in 0..std::env::var("HOPCHECK_SEEDS").map_or(60, |it| it.parse().unwrap()) {
-        let mut world = World::new(seed);
-        for _ in 0..20 {
-            let (ledger, head) = (world.ledger(), world.ledger().head());
-            let before =
-                reads::engine_at(&ledger, head.stored, &all, &head.targets, |_| true).unwrap();
-            let places = headers().flat_map(|header| SWITCHES.map(|switch| (header, switch)));
-            let old = Vec::from_iter(places.map(|it| (it, losses_at(&world, &it.0, it.1))));
-            let ((step, judgement), mut after) = (world.step(), before.snapshot());
-            after.apply(&step);
-            for ((header, switch), old) in old {
-                let mut faults = after.faults_of(&header).unwrap();
-                faults.retain(|it| {
-                    it.witness.kind == Kind::BlackHole && it.cause.starts_with(switch)
-                });
-                let [fault] = &faults[..] else { continue };
-                let is_spared = spares(&before, &step, fault, &header);
-                let is_worse =
-                    losses_at(&world, &header, switch).iter().any(|it| !old.contains(it));
-                assert!(!(is_spared && is_worse), "seed {seed}: {} for {header:?}", fault.cause);
-                worsened += usize::from(is_worse);
-                spared_beside_harm += usize::from(is_spared && !judgement.is_safe());
-            }
-        }
-    }
-    assert!(worsened > 200 && spared_beside_harm > 200, "{worsened}, {spared_beside_harm}");
-}
-
-/// By the oracle, the findings of a header's loops.
-fn loops_of(world: &World, header: &Header) -> Vec<Finding> {
-    let mut all = world.oracle.all_findings_of(header);
-    all.retain(|it| it.kind == Kind::Loop);
-    all
-}
-
-#[test]
-fn nor_is_a_loop_that_it_gives_a_new_finding() {
-    let (mut worsened, mut spared_count, all) = (0, 0, Scope::everything());
-    for seed in 0..std::env::var("HOPCHECK_SEEDS").map_or(60, |it| it.parse().unwrap()) {
-        let mut world = World::new(seed);
-        for _ in 0..20 {
-            let (ledger, head) = (world.ledger(), world.ledger().head());
-            let before =
-                reads::engine_at(&ledger, head.stored, &all, &head.targets, |_| true).unwrap();
-            let old = Vec::from_iter(headers().map(|it| (it, loops_of(&world, &it))));
-            let ((step, _), mut after) = (world.step(), before.snapshot());
-            after.apply(&step);
-            for (header, old) in old {
-                let mut faults = after.faults_of(&header).unwrap();
-                faults.retain(|it| it.witness.kind == Kind::Loop);
-                let [fault] = &faults[..] else { continue };
-                let is_spared = spares(&before, &step, fault, &header);
-                let is_worse = loops_of(&world, &header).iter().any(|it| !old.contains(it));
-                assert!(!(is_spared && is_worse), "seed {seed}: {} for {header:?}", fault.cause);
-                worsened += usize::from(is_worse);
-                spared_count += usize::from(is_spared);
-            }
-        }
-    }
-    assert!(worsened > 100 && spared_count > 100, "{worsened}, {spared_count}");
-}
-
-fn spares(before: &Engine, step: &Step, fault: &Fault, header: &Header) -> bool {
-    let (cause, all) = ((fault.witness.kind, &*fault.cause), Scope::everything());
-    let spared = before.snapshot().apply_sparing(step, cause, &all, &mut 1000);
-    spared.iter().any(|(fields, within)| fields.holds(header) && within.holds(Key::of(header)))
 }

@@ -24,6 +24,8 @@ pub struct Leader {
     swept: Option<Swept>,
     /// Where the shards are cut.
     pub cuts: Vec<Key>,
+    /// What each may walk in a sweep, if that isn't the default.
+    pub visits: Option<usize>,
     /// What the webhook takes to be firing: each alert, by its labels.
     pub paged: BTreeMap<String, Value>,
     /// Whether it takes `HopcheckUnchecked` to be, which isn't among those.
@@ -51,6 +53,7 @@ impl Leader {
             outbox,
             swept,
             cuts,
+            visits: None,
             paged,
             is_unchecked: false,
             is_overtaxed: false,
@@ -192,11 +195,12 @@ impl Leader {
             && !self.is_overtaxed
             && self.pages.needs_a_sweep(&head, &conditions)
         {
-            let sweep = self
+            let mut sweep = self
                 .pages
                 .begin_sweep(&head, &conditions)
                 .into_sweep(ledger, head.stored, &self.uninstalled)
                 .unwrap();
+            sweep.visits_for_excuses = self.visits.unwrap_or(sweep.visits_for_excuses);
             let swept = sweep.run_on(ledger, &self.cuts).unwrap();
             for Found { fault, origin, .. } in &swept.found {
                 let (addresses, header) = (&fault.witness.addresses, fault.witness.header.dst);

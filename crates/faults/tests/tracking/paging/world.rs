@@ -219,19 +219,24 @@ impl World {
 
     /// Records a step. It returns that without the waivers, and its verdict.
     pub fn step(&mut self) -> (Step, Judgement) {
+        let step = self.random_step();
+        self.record(step)
+    }
+
+    /// It must be recorded next.
+    pub fn random_step(&mut self) -> Step {
         if self.has_flaps && self.rng.random_ratio(if self.down.is_some() { 2 } else { 1 }, 4) {
             let rack = self.down.unwrap_or(SWITCHES[self.rng.random_range(..2usize)]);
             let ops = port("h", self.down.is_some());
             self.down = self.down.xor(Some(rack));
-            return self.record(change(self.oracle.network(), rack, ops).into());
+            return change(self.oracle.network(), rack, ops).into();
         }
-        let own = match self.rng.random_ratio(self.undos.len().min(4) as u32, 5) {
+        match self.rng.random_ratio(self.undos.len().min(4) as u32, 5) {
             true => self.random_mend(),
             false if self.is_varied && self.rng.random_bool(0.5) => self.random_oddity(),
             false if self.has_flaps && self.rng.random_ratio(4, 5) => self.random_loss(),
             false => self.random_harm(),
-        };
-        self.record(own)
+        }
     }
 
     pub fn submit(&mut self, switch: &str, ops: Vec<Value>) -> Judgement {
