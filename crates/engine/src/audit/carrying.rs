@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::slice::from_ref;
 
-use hopcheck_model::{End, Expect, Key, KeyRange, Kind, Name, Row, Scope, Step, SwitchId};
+use hopcheck_model::{End, Expect, Key, KeyRange, Kind, Name, Op, Row, Scope, Step, SwitchId};
 
 use super::extents::{Extent, matches_of, outside, own_ranges};
 use super::local;
@@ -25,6 +25,8 @@ pub trait Excused {
     fn site(&self) -> &Site;
     /// Of those at its site.
     fn covers(&self, cause: &str) -> bool;
+    /// If so, its findings are meant only for as long as they have its site.
+    fn hides_a_mistake(&self) -> bool;
     /// Outside the part they may hold anything.
     fn matches_in(&self, part: &Scope) -> Vec<MatchExcept>;
 }
@@ -46,6 +48,14 @@ pub struct SiteCauses {
     pub named: BTreeSet<String>,
     /// No rule is among them.
     pub lacks_a_route: bool,
+    /// They have taken over a finding that wasn't meant.
+    pub hides_a_mistake: bool,
+}
+
+impl SiteCauses {
+    pub fn dead_end() -> Self {
+        Self { site: Site::DeadEnd, named: BTreeSet::new(), lacks_a_route: false, hides_a_mistake: false }
+    }
 }
 
 /// An extent may hold headers that have no cause at its site.
@@ -90,17 +100,25 @@ impl Engine {
         carry: &Carry<impl Excused>,
         visits: &mut usize,
     ) -> Carried {
+        let shutting = step.ops().filter(|it| matches!(it.1, Op::SetPort { up: false, .. }));
+        let walk = Walk { carry, shutting: shutting.map(|it| it.0).collect() };
         self.across(step, |plane, walker| {
-            Job::Audit.run(plane, walker, |plane, walker| carry.across(plane, walker, visits))
+            Job::Audit.run(plane, walker, |plane, walker| walk.across(plane, walker, visits))
         })
     }
 }
 
-impl<E: Excused> Carry<'_, E> {
+struct Walk<'a, E> {
+    carry: &'a Carry<'a, E>,
+    /// The switches of which the step shuts a port.
+    shutting: BTreeSet<SwitchId>,
+}
+
+impl<E: Excused> Walk<'_, E> {
     fn across(&self, plane: &Plane, walker: &mut Walker, visits: &mut usize) -> Carried {
         let areas = areas(plane);
         let touched = Scope::from_iter(areas.iter().flat_map(|it| plane.scope().within(it.dest.range())));
-        let part = Scope::from_iter(touched.ranges().iter().flat_map(|&it| self.part.within(it)));
+        let part = Scope::from_iter(touched.ranges().iter().flat_map(|&it| self.carry.part.within(it)));
         let areas = clip_to(&part, areas).into_iter().map(|it| Area { focus: None, ..it });
         let (mut walked, mut too_complex, mut overlapped) = (Vec::new(), Vec::new(), Vec::new());
         let mut found = BTreeMap::<Outcome, (Vec<KeyRange>, BTreeMap<_, Vec<KeyRange>>)>::new();
@@ -157,11 +175,11 @@ impl<E: Excused> Carry<'_, E> {
         (class, own): (&Class, &Scope),
         visits: &mut usize,
     ) -> Outcomes {
-        let excused = self.excuses.iter().map(|it| class.excused_by(&mut walker.bdd, &it.matches_in(own)));
+        let excused = self.carry.excuses.iter().map(|it| class.excused_by(&mut walker.bdd, &it.matches_in(own)));
         let excused = Vec::from_iter(excused.enumerate().filter(|it| !it.1.is_empty()));
-        let sites = excused.iter().map(|it| self.excuses[it.0].site());
+        let sites = excused.iter().map(|it| self.carry.excuses[it.0].site());
         let mut topics = BTreeSet::from_iter(sites.map(Site::topic));
-        for Expect { kind, intent, .. } in self.expects {
+        for Expect { kind, intent, .. } in self.carry.expects {
             let declared = class.plane.intents.ids_around(class);
             let ids = declared.filter(|it| intent.as_ref().is_none_or(|own| own == *it));
             match kind {
@@ -169,7 +187,7 @@ impl<E: Excused> Carry<'_, E> {
                 _ => _ = topics.insert((*kind, None)),
             }
         }
-        topics.retain(|it| self.only.is_none_or(|own| own.topic() == *it));
+        topics.retain(|it| self.carry.only.is_none_or(|own| own.topic() == *it));
         if topics.is_empty() {
             return Outcomes::default();
         }
@@ -178,9 +196,9 @@ impl<E: Excused> Carry<'_, E> {
         let work = switches.len() + comparison.sides.before.graph.len() + comparison.sides.after.graph.len();
         *visits = visits.saturating_sub(work.max(1));
         for topic in topics {
-            let own = excused.iter().filter(|it| self.excuses[it.0].site().topic() == topic);
+            let own = excused.iter().filter(|it| self.carry.excuses[it.0].site().topic() == topic);
             let [before, after] = Side::BOTH.map(|side| Roots::new(walker, (&comparison, side), topic));
-            let case = Case { carry: self, comparison: &comparison, topic, excused: own.copied().collect() };
+            let case = Case { carry: self.carry, shutting: &self.shutting, comparison: &comparison, topic, excused: own.copied().collect() };
             case.decide(walker, [&before, &after], &mut outcomes);
         }
         outcomes
@@ -188,7 +206,7 @@ impl<E: Excused> Carry<'_, E> {
 
     /// The switches whose starts matter.
     fn starts(&self, walker: &mut Walker, class: &Class) -> Vec<SwitchId> {
-        let Some(Site::Loss(name) | Site::Deny(name)) = self.only else {
+        let Some(Site::Loss(name) | Site::Deny(name)) = self.carry.only else {
             return class.plane.tables.switch_ids().collect();
         };
         let mut upstream = Upstream::of(class.plane.network().switch_id(name).as_slice());
@@ -200,6 +218,7 @@ impl<E: Excused> Carry<'_, E> {
 /// One topic in one class.
 struct Case<'a, E> {
     carry: &'a Carry<'a, E>,
+    shutting: &'a BTreeSet<SwitchId>,
     comparison: &'a Comparison<'a>,
     topic: (Kind, Option<&'a Name>),
     /// The headers of the excuses, by their indices.
@@ -216,18 +235,30 @@ struct Standing<'a> {
     /// It stood excused, and the step expects whatever it adds to that.
     extended: Set,
     brought: Set,
+    /// It has a part in a finding that wasn't meant.
+    tainted: Set,
 }
 
 impl<E: Excused> Case<'_, E> {
     fn decide(&self, walker: &mut Walker, [before, after]: [&Roots; 2], outcomes: &mut Outcomes) {
         let (class, bdd) = (self.comparison.sides.after.class, &mut walker.bdd);
-        let excused = self.excused_of(bdd, before);
+        let excused = self.excused_of(bdd, before, |_| true);
         let older = Vec::from_iter(zip(&before.all, &excused).map(|(it, &own)| bdd.minus(it.stands, own)));
         let (meant, unmeant) = (before.findings(bdd, &excused), before.findings(bdd, &older));
         let older = Vec::from_iter(zip(&before.all, older).filter(|it| !it.1.is_empty()));
         let was_excused = by_site(bdd, before, &excused);
-        let sites = self.sites(bdd, after, (&older, &was_excused), [&meant, &unmeant]);
-        let failing = zip(&after.all, self.excused_of(bdd, after)).map(|(root, named)| {
+        let mut worse = self.worse(bdd, after, &older, [&meant, &unmeant]);
+        if self.excused.iter().any(|it| self.carry.excuses[it.0].hides_a_mistake()) {
+            let clean = self.excused_of(bdd, before, |it| !it.hides_a_mistake());
+            let clean = before.findings(bdd, &clean);
+            let stricter = self.worse(bdd, after, &older, [&clean, &unmeant]);
+            let hiding = self.excused_of(bdd, after, E::hides_a_mistake);
+            for ((own, stricter), hiding) in zip(zip(&mut worse, stricter), hiding) {
+                bdd.grow_by_excess(own, stricter, hiding);
+            }
+        }
+        let sites = self.sites(bdd, (after, &worse), (&older, &was_excused), [&meant, &unmeant]);
+        let failing = zip(&after.all, self.excused_of(bdd, after, |_| true)).map(|(root, named)| {
             let Standing { kept, extended, brought, .. } = sites[&root.site];
             let lasting = bdd.or(kept, extended);
             let lasting = if self.topic.0 == Kind::BlackHole { bdd.and(lasting, named) } else { lasting };
@@ -272,12 +303,12 @@ impl<E: Excused> Case<'_, E> {
         }
     }
 
-    /// For each root, the headers for which it is excused.
-    fn excused_of(&self, bdd: &mut Bdd, roots: &Roots) -> Vec<Set> {
+    /// For each root, the headers for which one of the chosen excuses it.
+    fn excused_of(&self, bdd: &mut Bdd, roots: &Roots, is_chosen: fn(&E) -> bool) -> Vec<Set> {
         let mut by_site = BTreeMap::<_, Vec<_>>::new();
         for &(index, set) in &self.excused {
             let excuse = &self.carry.excuses[index];
-            by_site.entry(excuse.site()).or_default().push((excuse, set));
+            by_site.entry(excuse.site()).or_default().extend(is_chosen(excuse).then_some((excuse, set)));
         }
         let own = |root: &Root| {
             let all = by_site.get(&root.site).into_iter().flatten();
@@ -301,12 +332,13 @@ impl<E: Excused> Case<'_, E> {
     fn sites<'a>(
         &self,
         bdd: &mut Bdd,
-        after: &'a Roots,
+        (after, worse): (&'a Roots, &[Set]),
         (older, was_excused): (&[(&Root, Set)], &BTreeMap<Site, Set>),
         [meant, unmeant]: [&Marks; 2],
     ) -> BTreeMap<&'a Site, Standing<'a>> {
-        let worse = self.worse(bdd, after, older, [meant, unmeant]);
-        let worse = by_site(bdd, after, &worse);
+        let worse = by_site(bdd, after, worse);
+        let tainted = after.news(bdd, |_, it| !get(unmeant, it));
+        let tainted = by_site(bdd, after, &tainted);
         let fresh = after.news(bdd, |bdd, it| bdd.or(get(meant, it), get(unmeant, it)));
         let fresh = by_site(bdd, after, &fresh);
         let covered = self.covered(bdd, |_| true);
@@ -319,16 +351,16 @@ impl<E: Excused> Case<'_, E> {
         }
         let older_at = BTreeMap::from_iter(older.iter().map(|it| (&it.0.cause, it.1)));
         for (&site, it) in &mut sites {
-            it.kept = bdd.minus(it.stands, worse[site]);
+            (it.kept, it.tainted) = (bdd.minus(it.stands, worse[site]), tainted[site]);
             let mut joined = Set::NONE;
             for root in &it.roots {
+                let again = bdd.and(root.stands, get(&older_at, &&root.cause));
+                bdd.grow_by(&mut joined, again);
                 // A loop's cause names its switches, so one that grows or shrinks has another.
-                let loops = older.iter().filter(|_| self.topic.0 == Kind::Loop);
-                let loops = loops.filter(|own| own.0.switches.iter().any(|it| root.switches.contains(it)));
-                let all = Vec::from_iter(loops.map(|it| it.1).chain(older_at.get(&root.cause).copied()));
-                let all = bdd.union(&all);
-                let both = bdd.and(all, root.stands);
-                bdd.grow_by(&mut joined, both);
+                for (step, &set) in root.marks.iter().filter(|_| self.topic.0 == Kind::Loop) {
+                    let shared = bdd.and(set, get(unmeant, step));
+                    bdd.grow_by(&mut joined, shared);
+                }
             }
             let (open, stood) = (bdd.minus(it.stands, joined), get(was_excused, site));
             let open = bdd.and(open, covered);
@@ -366,10 +398,11 @@ impl<E: Excused> Case<'_, E> {
         zip(worse, cut).map(|(a, b)| bdd.or(a, b)).collect()
     }
 
-    /// Whether the step alters the switch's own rules for the class.
+    /// Whether the step alters the switch's own rules for the class, or shuts one of its ports.
     fn is_rewritten(&self, switch: SwitchId) -> bool {
         let class = self.comparison.sides.after.class;
-        class.plane.delta().filters.iter().any(|it| it.switch == switch)
+        self.shutting.contains(&switch)
+            || class.plane.delta().filters.iter().any(|it| it.switch == switch)
             || class.action(Side::Before, switch) != class.action(Side::After, switch)
     }
 
@@ -408,12 +441,12 @@ impl<E: Excused> Case<'_, E> {
         let unwanted = bdd.or(undelivered, is_local);
         let failing = bdd.and(failing, unwanted);
         let (mut stood, mut older) = (Set::NONE, Set::NONE);
-        for (root, excused) in zip(&before.all, self.excused_of(bdd, before)) {
+        for (root, excused) in zip(&before.all, self.excused_of(bdd, before, |_| true)) {
             let dead = get(&root.marks, &Mark::Other(Finding::DeadEnd));
             bdd.grow_by(&mut stood, dead);
             bdd.grow_by_excess(&mut older, dead, excused);
         }
-        let causes = SiteCauses { site: Site::DeadEnd, named: BTreeSet::new(), lacks_a_route: false };
+        let causes = SiteCauses::dead_end();
         let (lasting, mut open) = (bdd.and(failing, stood), bdd.minus(failing, older));
         for (index, set) in own {
             let left = bdd.and(set, lasting);
@@ -439,6 +472,7 @@ impl Standing<'_> {
             site: site.clone(),
             named: own.iter().map(|it| it.cause.clone()).collect(),
             lacks_a_route: own.iter().all(|it| it.lacks_a_route),
+            hides_a_mistake: !bdd.and(self.tainted, headers).is_empty(),
         }
     }
 }

@@ -12,7 +12,7 @@ use hopcheck_model::{
     Key, KeyRange, Kind, Match, Network, Prefix, Scope, Step, SwitchId,
 };
 
-use super::search;
+use super::{Excuses, search};
 use crate::Engine;
 use crate::area::{Area, clip};
 use crate::budget::Job;
@@ -36,10 +36,27 @@ impl Engine {
     /// The classes of a part of the scope in which some header has a root cause that `is_sought`, and
     /// those that are too complex. Broken intents aren't sought.
     pub fn classes_with(&mut self, part: &Scope, is_sought: impl Fn(Kind, &str) -> bool) -> Scope {
+        self.classes_beyond(part, None, is_sought)
+    }
+
+    /// The same for some causes, which takes far less if there are many others. A link's own addresses
+    /// don't count for a black hole.
+    pub fn classes_of<'a>(&mut self, part: &Scope, causes: impl IntoIterator<Item = &'a str>) -> Scope {
+        let mut sought = Excuses::default();
+        causes.into_iter().for_each(|it| sought.insert(it, [].into_iter()));
+        self.classes_beyond(part, Some(&sought), |_, cause| sought.own.contains_key(cause))
+    }
+
+    fn classes_beyond(
+        &mut self,
+        part: &Scope,
+        excuses: Option<&Excuses>,
+        is_sought: impl Fn(Kind, &str) -> bool,
+    ) -> Scope {
         self.auditing(part, |plane, walker| {
             let mut known = Causes::new(Listing::ALL_CLASSES);
             let areas = clip(plane, Area::of(plane, &Match::ANY).collect());
-            let left = search::search(plane, &mut walker.core, (&areas, None), &mut known);
+            let left = search::search(plane, &mut walker.core, (&areas, excuses), &mut known);
             let sought = known.classes(|it| is_sought(it.kind(), &it.describe(plane.network())));
             let ranges = sought.flat_map(|dest| own_ranges(plane, dest));
             let ranges = ranges.chain(left.iter().map(|it| it.dest.range()));

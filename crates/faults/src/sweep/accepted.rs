@@ -1,7 +1,5 @@
 //! Makes excuses of what 0.8.0 and earlier releases had accepted.
 
-use std::collections::BTreeSet;
-
 use hopcheck_engine::{Site, SiteCauses};
 use hopcheck_model::{Edit, Fault, Header, Match, Name, Network, Op, Position, Scope};
 use serde::{Deserialize, Serialize};
@@ -80,8 +78,8 @@ impl Debts {
             excuses.current.push(Excuse { terms, headers: vec![headers] });
         }
         for Accepted { headers, .. } in provisional {
-            let causes = SiteCauses { site: Site::DeadEnd, named: BTreeSet::new(), lacks_a_route: false };
-            excuses.current.push(Excuse { terms: Terms::new(Position(0), causes), headers: vec![headers] });
+            let terms = Terms::new(Position(0), SiteCauses::dead_end());
+            excuses.current.push(Excuse { terms, headers: vec![headers] });
         }
         for Lapsed { cause, headers, since, edits } in self.lapsed.drain(..) {
             let due = headers.within.clone();
@@ -112,7 +110,8 @@ fn terms_of(cause: &str) -> Option<Terms> {
         None if cause.starts_with("packets go round ") => Site::Loop(cause.into()),
         None => before(&denies).map(Site::Deny).or(before(&losses).map(Site::Loss))?,
     };
-    let causes = SiteCauses { site, named: [cause.into()].into(), lacks_a_route: cause.ends_with(NO_ROUTE) };
+    let (named, lacks_a_route) = ([cause.into()].into(), cause.ends_with(NO_ROUTE));
+    let causes = SiteCauses { site, named, lacks_a_route, hides_a_mistake: false };
     // With no writes, nothing would say when another cause is no longer to be covered.
     Some(Terms { is_whole: false, ..Terms::new(Position(0), causes) })
 }

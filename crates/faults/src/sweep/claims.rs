@@ -157,16 +157,6 @@ pub(super) struct Claims {
 }
 
 impl Claims {
-    /// Whether a port has a link, and both its ends are up.
-    pub fn is_live(&self, (switch, port): &(Name, Name), network: &Network) -> bool {
-        let Some(switch) = network.switch_id(switch) else { return false };
-        let Some(Port::Link { peer, peer_port }) = network.switch(switch).ports.get(port) else {
-            return false;
-        };
-        [(switch, port.clone()), (*peer, peer_port.clone())]
-            .iter()
-            .all(|it| !self.down.contains(it))
-    }
 }
 
 /// Works [`Claims`] out from a stream of rules, and keeps no route.

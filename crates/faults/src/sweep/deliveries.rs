@@ -22,7 +22,7 @@ use hopcheck_model::{
 };
 
 use super::claims::{Claims, Handling, diverts};
-use super::debts::Debts;
+use super::excuses::scope_of;
 use super::denials::may_deny;
 use super::headers::fields_of;
 use super::moves::Moves;
@@ -230,7 +230,7 @@ impl Nominations {
         if self.steps.values().any(|it| it.is_suspect) {
             return scope.clone();
         }
-        let begun = union([&sweep.debts.excused(), &sweep.debts.losing]);
+        let begun = union([&scope_of(&sweep.debts.excuses.current), &sweep.debts.losing]);
         let (begun, targets) = (intersection(&begun, scope), sweep.targets());
         let mut touched = Vec::new();
         for placed in window.steps().take_while(|_| !begun.ranges().is_empty()) {

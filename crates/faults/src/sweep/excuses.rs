@@ -42,6 +42,8 @@ pub(super) struct Terms {
     pub causes: BTreeSet<String>,
     /// A missing route is no rule, so it is meant only while it counts.
     pub lacks_a_route: bool,
+    /// It has taken over a finding that wasn't meant, which pages again once it is bared.
+    pub hides_a_mistake: bool,
     /// None of its step's writes has been taken back. So it covers any loss that takes over at its switch.
     pub is_whole: bool,
     /// It has too many classes to walk at each step, so it takes a safe verdict's word.
@@ -69,8 +71,9 @@ pub(super) struct Unread {
 }
 
 impl Terms {
-    pub fn new(made: Position, SiteCauses { site, named, lacks_a_route }: SiteCauses) -> Self {
-        Self { made, change: made.0, site, causes: named, lacks_a_route, is_whole: true, is_wide: false }
+    pub fn new(made: Position, causes: SiteCauses) -> Self {
+        let SiteCauses { site, named: causes, lacks_a_route, hides_a_mistake } = causes;
+        Self { made, change: made.0, site, causes, lacks_a_route, hides_a_mistake, is_whole: true, is_wide: false }
     }
 }
 
@@ -103,6 +106,10 @@ impl Excused for Excuse {
     fn covers(&self, cause: &str) -> bool {
         let Terms { site, causes, is_whole, .. } = &self.terms;
         *is_whole || !matches!(site, Site::Loss(_)) || causes.contains(cause)
+    }
+
+    fn hides_a_mistake(&self) -> bool {
+        self.terms.hides_a_mistake
     }
 
     fn matches_in(&self, part: &Scope) -> Vec<MatchExcept> {
@@ -156,8 +163,8 @@ pub(super) fn update(all: &mut Vec<Excuse>, carried: &mut Carried) {
         all[index].headers.extend(headers_of(left));
     }
     for ((index, causes), extent) in std::mem::take(&mut carried.heirs) {
-        let Terms { made, change, .. } = all[index].terms;
-        all.push(Excuse::new(Terms { change, ..Terms::new(made, causes) }, extent));
+        let Terms { made, change, hides_a_mistake, .. } = all[index].terms;
+        all.push(Excuse::new(Terms { change, hides_a_mistake, ..Terms::new(made, causes) }, extent));
     }
 }
 
@@ -262,11 +269,6 @@ impl Debts {
         });
         BySite::new(&Vec::from_iter(own.cloned())).covering(fault).next().is_some()
             || self.accepted.iter().any(|it| it.holds(fault, header))
-    }
-
-    /// The destinations that have an excuse.
-    pub(super) fn excused(&self) -> Scope {
-        scope_of(&self.excuses.current)
     }
 
     /// Whether another sweep may excuse more, even if no step comes.

@@ -102,13 +102,13 @@ struct Replay<'a> {
 }
 
 /// A step, with the tables before it.
-struct Turn<'a> {
-    position: Position,
-    step: &'a Step,
-    expects: &'a [Expect],
-    before: Engine,
+pub(super) struct Turn<'a> {
+    pub position: Position,
+    pub step: &'a Step,
+    pub expects: &'a [Expect],
+    pub before: Engine,
     /// As they were before it.
-    excuses: Vec<Excuse>,
+    pub excuses: Vec<Excuse>,
 }
 
 impl Replay<'_> {
@@ -221,7 +221,7 @@ impl Replay<'_> {
         let has_made = self.excuses.current[known..].iter().any(|it| it.terms.made == position);
         if has_made || self.excuses.writes.may_be_taken_back_by(step) {
             let (alteration, network) = (Alteration::of(step, before), engine.network());
-            self.end_what_is_taken_back(&alteration, expects, network);
+            self.end_what_is_taken_back(&alteration, expects, engine);
             let touched = intersection(&carried.touched, expected);
             self.excuses.writes.add(position.0, (&alteration, network), &touched, (&self.targets, self.rewritten));
         }
@@ -275,7 +275,7 @@ impl Replay<'_> {
         if part.ranges().is_empty() || turn.position > self.through {
             return;
         }
-        let audited = older::audit([&turn.before, after], (turn.position, turn.expects), part, self.wanted);
+        let audited = older::audit(turn, after, part, self.wanted);
         self.excuses.current.extend(audited.excuses);
         let mut left = Vec::new();
         for (site, shared) in audited.shared {
@@ -293,13 +293,16 @@ impl Replay<'_> {
 
     /// An excuse covers only its own causes once any write is taken back, and ends with the last. A step
     /// that expects just some destinations' faults says that those are still meant.
-    fn end_what_is_taken_back(&mut self, alteration: &Alteration, expects: &[Expect], network: &Network) {
-        for (change, back) in self.excuses.writes.take_back(alteration) {
+    fn end_what_is_taken_back(&mut self, alteration: &Alteration, expects: &[Expect], after: &Engine) {
+        for (change, writes) in self.excuses.writes.take_back(alteration, after) {
             let standing = self.excuses.writes.reach_of(change);
             for all in self.excuses.lists() {
                 for excuse in Vec::from_iter(all.extract_if(.., |it| it.terms.change == change)) {
-                    let named = expects.iter().filter(|it| excuse.site().is_meant_by(it) && !Expect::is_blanket(from_ref(it)));
-                    let back = difference(&back, &wholly_covered(named, network));
+                    let site = excuse.site();
+                    let near = union(writes.iter().filter(|it| it.bears_on(site)).map(|it| &it.reach));
+                    let ended = difference(&union(writes.iter().map(|it| &it.reach)), &standing);
+                    let named = expects.iter().filter(|it| site.is_meant_by(it) && !Expect::is_blanket(from_ref(it)));
+                    let back = difference(&union([&near, &ended]), &wholly_covered(named, after.network()));
                     all.extend(excuse.cut(|it| difference(it, &back)));
                     let part = excuse.cut(|it| intersection(&intersection(it, &back), &standing));
                     let part = part.filter(|it| !it.terms.causes.is_empty());

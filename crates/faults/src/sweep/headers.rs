@@ -1,6 +1,5 @@
 //! Sets of headers.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hopcheck_engine::MatchExcept;
@@ -31,24 +30,10 @@ impl Headers {
         Self { matching: self.matching, within, except: self.except.clone() }
     }
 
-    /// Those of them that are in a part of an extent.
-    pub fn and(&self, (fields, within): (&MatchExcept, &Scope)) -> Option<Self> {
-        let matching = self.matching.and(&fields.matching)?;
-        let all = self.except.iter().chain(&*fields.except).filter(|it| it.overlaps(&matching));
-        let except = BTreeSet::from_iter(all).into_iter().copied().collect();
-        Some(Self { matching, within: intersection(&self.within, within), except })
-    }
-
     pub fn hold(&self, header: &Header) -> bool {
         self.matching.holds(header)
             && self.within.holds(Key::of(header))
             && !self.except.iter().any(|it| it.holds(header))
-    }
-
-    /// Whether it would hold the header, if that had one of its destinations.
-    pub fn holds_the_fields_of(&self, header: &Header) -> bool {
-        let holds = |it: &Match| fields_of(it).holds(header);
-        holds(&self.matching) && !self.except.iter().any(holds)
     }
 
     /// The same headers less some. It may leave out more, if `other` has exceptions or a mask with gaps.

@@ -6,9 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_engine::Engine;
+use hopcheck_engine::{Engine, Site};
 use hopcheck_model::{
-    Change, Edit, Filter, KeyRange, Network, Op, Scope, Seq, Step, SwitchId, Tables, Targets,
+    Change, Edit, Filter, KeyRange, Name, Network, Op, Port, Scope, Seq, Step, SwitchId, Tables, Targets,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,43 @@ pub(super) struct Alteration {
     undoing_edits: Vec<Edit>,
 }
 
+#[derive(Default)]
+struct Undoing {
+    /// The write goes on as these: a filter has only been renamed, or a link's far end is still down.
+    heirs: Vec<u64>,
+    link: Option<[Name; 2]>,
+}
+
+/// A write that has been taken back.
+pub(super) struct TakenBack {
+    pub reach: Scope,
+    /// The switches at the ends of the link that it had shut.
+    link: Option<[Name; 2]>,
+}
+
+impl Undoing {
+    fn of_a_shut(switch: SwitchId, port: &Name, after: &Engine) -> Self {
+        let network = after.network();
+        let own = network.has_switch(switch).then(|| network.switch(switch).ports.get(port));
+        let Some(Some(Port::Link { peer, peer_port })) = own else { return Self::default() };
+        let far_up = Op::SetPort { port: peer_port.clone(), up: true };
+        Self {
+            heirs: Vec::from_iter((!after.has(*peer, &far_up)).then(|| digest(*peer, &far_up))),
+            link: Some([switch, *peer].map(|it| network.switch_name(it).clone())),
+        }
+    }
+}
+
+impl TakenBack {
+    /// A link that is back brings routes back only to its own switches.
+    pub fn bears_on(&self, site: &Site) -> bool {
+        match (&self.link, site) {
+            (Some(ends), Site::Loss(switch)) => ends.contains(switch),
+            _ => true,
+        }
+    }
+}
+
 impl Alteration {
     /// Ask before applying it.
     pub fn of(step: &Step, engine: &Engine) -> Self {
@@ -45,19 +82,26 @@ impl Alteration {
         Self { tables, edits: step.edits.clone(), undoing_edits: undo.edits }
     }
 
-    /// The digests of the writes that it takes back. A filter that it only renames has those of its heirs.
-    fn taken_back(&self) -> impl Iterator<Item = (u64, Vec<u64>)> {
-        let ops = self.tables.iter().flat_map(|(&switch, [old, new])| {
-            old.ops_to_reach(new).into_iter().map(move |op| {
-                let gone = if let Op::DeleteFilter { id } = &op { old.filters.get(id) } else { None };
-                let heirs = gone.into_iter().flat_map(|gone| {
-                    new.filters.values().filter(|it| !old.filters.contains_key(&it.id) && may_replace(it, gone))
-                });
-                let heirs = heirs.map(|it| digest(switch, &Op::DeleteFilter { id: it.id.clone() }));
-                (digest(switch, &op), heirs.collect())
-            })
-        });
-        ops.chain(self.edits.iter().map(|it| (digest_of_edit(it), Vec::new())))
+    /// It may take back writes with these digests.
+    fn undoing(&self, after: &Engine) -> Vec<(u64, Undoing)> {
+        let plain = |it| (digest_of_edit(it), Undoing::default());
+        let mut all = Vec::from_iter(self.edits.iter().map(plain));
+        for (&switch, [old, new]) in &self.tables {
+            for op in old.ops_to_reach(new) {
+                let own = match &op {
+                    Op::DeleteFilter { id } => {
+                        let added = new.filters.values().filter(|it| !old.filters.contains_key(&it.id));
+                        let heirs = added.filter(|it| may_replace(it, &old.filters[id]));
+                        let heirs = heirs.map(|it| digest(switch, &Op::DeleteFilter { id: it.id.clone() }));
+                        Undoing { heirs: heirs.collect(), link: None }
+                    }
+                    Op::SetPort { port, up: true } => Undoing::of_a_shut(switch, port, after),
+                    _ => Undoing::default(),
+                };
+                all.push((digest(switch, &op), own));
+            }
+        }
+        all
     }
 
     /// The digests of what would take it back, each with its own destinations unless it has all.
@@ -127,16 +171,18 @@ impl Writes {
                 || step.edits.iter().any(|it| self.0.contains_key(&digest_of_edit(it))))
     }
 
-    /// Returns, by the name of each change, the destinations for which a write of it is taken back.
-    pub fn take_back(&mut self, alteration: &Alteration) -> BTreeMap<u64, Scope> {
-        let mut all = BTreeMap::<_, Vec<Scope>>::new();
-        for (digest, heirs) in alteration.taken_back() {
-            for (change, Reach(own)) in self.0.remove(&digest).unwrap_or_default() {
-                heirs.iter().for_each(|&it| self.insert(it, change, &own));
-                all.entry(change).or_default().extend(heirs.is_empty().then_some(own));
+    /// Returns those that a step takes back, by the names of their changes.
+    pub fn take_back(&mut self, alteration: &Alteration, after: &Engine) -> BTreeMap<u64, Vec<TakenBack>> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for (digest, Undoing { heirs, link }) in alteration.undoing(after) {
+            for (change, Reach(reach)) in self.0.remove(&digest).unwrap_or_default() {
+                heirs.iter().for_each(|&it| self.insert(it, change, &reach));
+                if heirs.is_empty() {
+                    all.entry(change).or_default().push(TakenBack { reach, link: link.clone() });
+                }
             }
         }
-        all.into_iter().map(|(change, own)| (change, union(&own))).collect()
+        all
     }
 
     /// The destinations for which some write of a change stands.

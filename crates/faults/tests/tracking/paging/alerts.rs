@@ -154,7 +154,7 @@ impl Run {
         for (header, kind) in paging {
             let place = format!("seed {seed}, after a restore: the {kind} of {}", dst_of(&header));
             let is_owed = scene.leader.pages.debts().owed_since(&header).is_some();
-            assert!(is_owed || self.stories.all[&header].owed < Due::Yes, "{place} isn't owed");
+            assert!(is_owed || is_a_links(&header) || self.stories.all[&header].owed < Due::Yes, "{place} isn't owed");
             assert!(scene.leader.paged.values().any(|it| kind_of(it) == kind), "{place} is silent");
         }
     }

@@ -45,8 +45,7 @@ fn so_does_the_middle_of_a_range_whose_ends_are_mended() {
 }
 
 #[test]
-#[should_panic(expected = "10.1.1.0/24: {}")]
-fn known_issue_so_does_it_beside_an_expected_black_hole() {
+fn so_does_it_beside_an_expected_black_hole() {
     let fabric = Fabric::new().and("leaf3", via(RACKS[0], &["up2"]));
     fabric.play(|play| {
         let null = [route(RACKS[0], "discard".into())];

@@ -196,7 +196,7 @@ impl Trial {
                 |it: &Value| it["labels"]["severity"] == "critical" || kind == Kind::Inconsistent;
             for (header, story) in &self.stories.all {
                 let names_it =
-                    |it| named(it).iter().any(|own| own.holds(header.family, header.dst));
+                    |it| is_cut_short(it) || named(it).iter().any(|own| own.holds(header.family, header.dst));
                 let due = self.due(header, kind);
                 if due == Due::Yes && !alerts.clone().any(|it| is_grave(it) && names_it(it)) {
                     let dst = header.family.address(header.dst);
@@ -212,7 +212,7 @@ impl Trial {
             for alert in alerts {
                 let due_of = |dst: Prefix| {
                     let own = self.stories.all.keys().filter(|it| dst.holds(it.family, it.dst));
-                    own.map(|it| self.due(it, kind)).max().unwrap_or_default()
+                    own.map(|it| self.due(it, kind)).max().unwrap_or(Due::Either)
                 };
                 let all = BTreeMap::from_iter(named(alert).into_iter().map(|it| (due_of(it), it)));
                 if all.contains_key(&Due::No)
@@ -229,6 +229,11 @@ impl Trial {
         }
         Ok(counts)
     }
+}
+
+/// An alert shows only eight of its destinations.
+fn is_cut_short(alert: &Value) -> bool {
+    alert["annotations"]["destinations"].as_str().unwrap().split(", ").count() >= 8
 }
 
 fn named(alert: &Value) -> BTreeSet<Prefix> {
