@@ -13,8 +13,8 @@ use super::writes::{digest, digest_of};
 /// Headers for which a root cause was expected.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Accepted {
-    cause: String,
-    headers: Headers,
+    pub cause: String,
+    pub headers: Headers,
     /// The switches and ports of the expected shut that left it, or the fault that it took over from.
     #[serde(default)]
     shut: Vec<(Name, Name)>,

@@ -12,7 +12,6 @@ use super::excuses::Excuses;
 use super::headers::Headers;
 use super::owed::{Owed, Part};
 use super::ranges::as_prefixes;
-use super::restored::SinceRestore;
 use super::unseen::Unseen;
 
 /// All that a sweep needs to know of the steps before it.
@@ -58,13 +57,6 @@ pub struct Debts {
     pub(super) lapsed: Vec<Lapsed>,
     /// The steps from here through `swept` have yet to be read for what they expected.
     pub(super) unread: Option<Position>,
-
-    /// When the newest record that it has adopted was swept.
-    pub(super) adopted_ms: u64,
-    /// What it had accepted before that. This holds for the restored tables, until the resyncs.
-    pub(super) outdated: Vec<Accepted>,
-    /// For as long as debts of a lost log may be taken over.
-    pub(super) since_restore: Option<SinceRestore>,
 }
 
 impl Debts {
@@ -95,6 +87,5 @@ impl Debts {
     pub(super) fn merge(&mut self, mut other: Debts) {
         self.merge_owed(&mut other);
         self.excuses.merge(std::mem::take(&mut other.excuses));
-        self.merge_inherited(&mut other);
     }
 }

@@ -75,6 +75,11 @@ impl Terms {
         let SiteCauses { site, named: causes, lacks_a_route, hides_a_mistake } = causes;
         Self { made, change: made.0, site, causes, lacks_a_route, hides_a_mistake, is_whole: true, is_wide: false }
     }
+
+    /// Its causes, or an empty name if it has none of its own.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.causes.iter().map(String::as_str).chain(self.causes.is_empty().then_some(""))
+    }
 }
 
 impl Excuse {

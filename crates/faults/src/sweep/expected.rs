@@ -74,7 +74,7 @@ pub(super) async fn audit(
     excuses.review(sweep, source, (&own, sweep.at), &mut reviews).await?;
 
     let mut usable = excuses.current.clone();
-    let missed = agenda.owed.iter().filter(|it| it.retired_by.is_empty()).map(|it| it.scope());
+    let missed = agenda.owed.iter().filter(|it| it.is_due()).map(|it| it.scope());
     let missed = union(Vec::from_iter(missed).iter().chain(agenda.fenced.iter().map(|it| &it.within)));
     excuses::remove(&mut usable, &missed, |it| it.site == Site::DeadEnd);
     let findings = audits::audit(engine, &Agenda { excuses: &usable, ..*agenda });
