@@ -75,6 +75,8 @@ struct State {
     doubts_read: u64,
     /// For a switch that tells of its changes after the event: up to when it has.
     horizon: Option<Instant>,
+    /// How far behind the present that stays, when all is well.
+    lag: Duration,
     /// The timestamp of the earliest that it has told of, and that has yet to be reported.
     unreported_us: Option<i64>,
     /// The faults that unreported writes were meant to make. The resync that has those writes names them.
@@ -86,6 +88,8 @@ struct State {
     reported_at: Option<Instant>,
     /// The switch may have had tables that no report tells of, since the record was last complete.
     has_missed: bool,
+    /// The log has been restored, and only its date shows the cluster that a resync wasn't read before that.
+    is_restored: bool,
 }
 
 /// The switch had come no further than `seq` until this moment, or this timestamp if that is earlier.
@@ -93,6 +97,8 @@ pub struct Progress {
     pub at: Instant,
     pub before_us: Option<i64>,
     pub seq: Seq,
+    /// How far behind the present that moment stays, when all is well.
+    pub lag: Duration,
 }
 
 /// While this lives, the switch's tables may change ahead of the record.
@@ -164,7 +170,7 @@ impl State {
             (self.complete_at, self.has_missed) = (Some(now), false);
             let horizon = self.horizon.filter(|_| self.unmodelled.is_none());
             let (at, before_us) = (horizon.unwrap_or(now), horizon.and(self.unreported_us));
-            self.progress = Some(Progress { at, before_us, seq: self.last_seq });
+            self.progress = Some(Progress { at, before_us, seq: self.last_seq, lag: self.lag });
         }
     }
 
@@ -228,6 +234,10 @@ impl Record {
     /// The switch may have had tables that no report will tell of. Call this while the record isn't complete.
     pub fn note_missed(&self) {
         self.state.lock().has_missed = true;
+    }
+
+    pub fn set_restored(&self, is_restored: bool) {
+        self.state.lock().is_restored = is_restored;
     }
 
     pub fn is_outdated(&self) -> bool {
@@ -306,6 +316,10 @@ impl Record {
     pub fn report_at(self: &Arc<Self>, time_us: i64, network: &Network, ops: &[Op]) {
         let line = Line { time_us: Some(time_us), ..self.line(network, ops, Note::Proxy("gNMI")) };
         self.update(|it| self.send_report(it, line));
+    }
+
+    pub fn declare_lag(&self, lag: Duration) {
+        self.state.lock().lag = lag;
     }
 
     pub fn set_horizon(&self, told_until: Instant, unreported_us: Option<i64>) {
@@ -457,12 +471,14 @@ impl Record {
         state.is_outdated = !state.is_seq_checked;
         // A skipped number tells the cluster that the tables since the last progress report aren't known,
         // and it calls the resync `unchecked`.
-        state.last_seq.0 += u64::from(state.horizon.is_some() || state.has_missed);
+        state.last_seq.0 +=
+            u64::from(state.horizon.is_some() || state.has_missed || state.is_restored);
         let expected = std::mem::take(&mut state.expected);
         let expect = to_raw_value(&Vec::from_iter(expected.iter().map(|it| Json(network, it))));
         let expect = expect.as_deref().ok().filter(|_| !expected.is_empty());
         let line = Line { resync: true, expect, ..self.line(network, &ops, Note::Proxy("resync")) };
-        self.send_report(state, line);
+        let time_us = self.cluster.time_us(Instant::now()).filter(|_| state.is_restored);
+        self.send_report(state, Line { time_us, ..line });
     }
 
     /// A time would vouch for the tables until then, so there is none while they have long been unknown.
