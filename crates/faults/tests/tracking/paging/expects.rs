@@ -59,21 +59,21 @@ fn so_does_it_beside_an_expected_black_hole() {
 }
 
 #[test]
-fn an_expected_break_is_silent_once_an_older_one_is_mended_for_all_ports() {
-    for has_another in [false, true] {
-        Fabric::new().play(|play| {
-            let intent =
-                json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[0]}});
-            play.scene.world.declare(&intent);
-            play.change("leaf3", [route(RACKS[0], "deny".into())]);
-            let other = filter("f", json!({"dst": RACKS[0], "dport": 443}), "deny".into());
-            play.change("spine1", Vec::from_iter(has_another.then_some(other)));
-            play.mean("leaf2", [route(RACKS[0], "deny".into())], expect(Kind::Intent, RACKS[0]));
-            play.assert_pages(RACKS[0]);
-            play.change("leaf3", [up(RACKS[0])]);
-            assert_eq!(play.pages_for(RACKS[0]).is_empty(), !has_another);
-        });
-    }
+fn an_expect_that_joins_a_break_which_pages_excuses_nothing_until_it_is_repeated() {
+    Fabric::new().play(|play| {
+        let intent =
+            json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[0]}});
+        play.scene.world.declare(&intent);
+        let (deny, meant) = ([route(RACKS[0], "deny".into())], expect(Kind::Intent, RACKS[0]));
+        play.change("leaf3", deny.clone());
+        play.mean("leaf2", deny.clone(), meant.clone());
+        play.assert_pages(RACKS[0]);
+        play.change("leaf3", [up(RACKS[0])]);
+        play.assert_pages(RACKS[0]);
+        play.change("leaf2", [up(RACKS[0])]);
+        play.mean("leaf2", deny, meant);
+        play.assert_silent();
+    });
 }
 
 #[test]

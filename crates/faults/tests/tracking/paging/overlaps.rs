@@ -117,6 +117,8 @@ fn an_expected_loop_is_silent_once_an_unexpected_one_that_overlapped_it_is_mende
             assert_eq!(scene.settle(), 1);
             scene.leader.fail_over();
             scene.lead(mended, HOSTS[0], &["t2"]);
+            // An `expect` that joins a loop which pages excuses nothing.
+            let pages = pages.max(usize::from(order[0] == "spine2"));
             assert_eq!(scene.settle(), pages, "{order:?}, and then {mended} is mended");
         }
     }

@@ -217,12 +217,6 @@ impl World {
         self.log(Entry::value("waivers", 4, &self.granted));
     }
 
-    /// Records a step. It returns that without the waivers, and its verdict.
-    pub fn step(&mut self) -> (Step, Judgement) {
-        let step = self.random_step();
-        self.record(step)
-    }
-
     /// It must be recorded next.
     pub fn random_step(&mut self) -> Step {
         if self.has_flaps && self.rng.random_ratio(if self.down.is_some() { 2 } else { 1 }, 4) {
@@ -283,6 +277,7 @@ impl World {
         self.record(Step { edits, expect, ..Step::default() }).1
     }
 
+    /// Returns the step without the waivers, and its verdict.
     pub fn record(&mut self, own: Step) -> (Step, Judgement) {
         if !self.granted.is_empty() {
             self.log_waivers();
