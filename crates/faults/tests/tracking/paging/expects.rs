@@ -214,3 +214,81 @@ fn a_route_that_is_moved_to_another_shut_link_waits_for_that_if_it_says_so() {
         });
     }
 }
+
+#[test]
+fn so_it_does_beside_an_expected_loop() {
+    let fabric = Fabric::new().and("leaf3", via(RACKS[0], &["up2"]));
+    fabric.play(|play| {
+        play.mean("spine1", [via(RACKS[0], &["d2"])], expect(Kind::Loop, RACKS[0]));
+        for ports in [[80, 90], [81, 89], [84, 86]] {
+            let matching = json!({"vrf": "default", "dst": RACKS[0], "dport": ports});
+            play.change("leaf3", [filter("f", matching, json!({"ports": ["up1"]}))]);
+        }
+        play.assert_pages(RACKS[0]);
+        play.change("leaf3", [unfilter("f")]);
+        play.assert_silent();
+    });
+}
+
+#[test]
+fn an_expected_filter_stays_excused_when_it_is_renamed_resynced_or_narrowed() {
+    let fabric = Fabric::new();
+    let null = |id, dport| filter(id, json!({"dst": RACKS[0], "dport": dport}), "discard".into());
+    fabric.play(|play| {
+        play.mean("spine1", [null("gated", [80, 90])], expect(Kind::BlackHole, RACKS[0]));
+        play.change("spine1", [unfilter("gated"), null("own", [80, 90])]);
+        play.assert_silent();
+        let base = fabric.tables.iter().find(|it| it.0 == "spine1").unwrap().1.clone();
+        play.change("spine1", [vec![json!({"op": "clear"}), null("own", [80, 90])], base].concat());
+        play.change("spine1", [null("own", [80, 85])]);
+        play.assert_silent();
+        play.change("spine1", [null("mistake", [80, 85])]);
+        play.change("spine1", [route(RACKS[0], "discard".into())]);
+        play.change("spine1", [via(RACKS[0], &["d1"])]);
+        play.assert_silent();
+        play.change("spine1", [unfilter("own")]);
+        play.assert_pages(RACKS[0]);
+    });
+}
+
+#[test]
+fn an_expected_null_route_is_silent_through_a_drain_that_hides_it() {
+    Fabric::new().play(|play| {
+        play.mean("spine1", [route(RACKS[0], "discard".into())], expect(Kind::BlackHole, RACKS[0]));
+        let uplinks = |up| [port("up1", up), port("up2", up)].concat();
+        play.mean("leaf2", uplinks(false), expect(Kind::BlackHole, "0.0.0.0/0"));
+        play.assert_silent();
+        play.scene.leader.fail_over();
+        play.change("leaf2", uplinks(true));
+        play.assert_silent();
+    });
+}
+
+#[test]
+fn traffic_that_is_sent_into_an_expected_fault_while_nothing_delivers_it_pages_once_something_does() {
+    let fabric = Fabric::new().and("leaf3", via(RACKS[0], &["up2"]));
+    fabric.play(|play| {
+        play.mean("spine1", [route(RACKS[0], "discard".into())], expect(Kind::BlackHole, RACKS[0]));
+        play.change("leaf1", [filter("f", json!({"dst": RACKS[0], "dport": 22}), "deny".into())]);
+        let astray = filter("f", json!({"dst": RACKS[0], "dport": 22}), json!({"ports": ["up1"]}));
+        assert!(play.change("leaf3", [astray]).is_safe());
+        play.change("leaf1", [unfilter("f")]);
+        play.assert_pages(RACKS[0]);
+    });
+}
+
+#[test]
+fn an_expected_break_pages_once_its_intent_asks_for_more() {
+    Fabric::new().and("leaf3", route(RACKS[0], "deny".into())).play(|play| {
+        let intent = |from| {
+            json!({"id": "web", "must": "reach", "from": [{"switch": from}],
+                "match": {"vrf": "default", "dst": RACKS[0]}})
+        };
+        play.scene.world.declare(&intent("leaf2"));
+        play.mean("leaf2", [route(RACKS[0], "deny".into())], expect(Kind::Intent, RACKS[0]));
+        play.scene.world.declare(&intent("leaf2"));
+        play.assert_silent();
+        play.scene.world.declare(&intent("leaf*"));
+        play.assert_pages(RACKS[0]);
+    });
+}

@@ -1,8 +1,10 @@
 //! Which faults page: in scenes, and in random histories against a model.
 
+mod acceptances;
 mod alerts;
 mod backlog;
 mod bounds;
+mod budgets;
 mod cases;
 mod claims;
 mod copies;
