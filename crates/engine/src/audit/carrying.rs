@@ -36,6 +36,9 @@ pub struct Carry<'a, E> {
     pub excuses: &'a [E],
     /// The step's own.
     pub expects: &'a [Expect],
+    /// The indices of the excuses whose step has only just expected their headers' faults. That covers the
+    /// findings of entries which a mistake keeps from coming to them.
+    pub forgiving: &'a [usize],
     pub part: &'a Scope,
     /// If only one site matters, just the switches upstream of it are walked.
     pub only: Option<&'a Site>,
@@ -69,6 +72,8 @@ pub struct Carried {
     pub too_complex: Scope,
     /// Where a mistake has joined an excused cause, or taken over one of its findings.
     pub overlapped: Scope,
+    /// Where the step has brought a cause for headers that have an unexcused one too.
+    pub beside_a_mistake: Scope,
     /// By an excuse's index: the destinations of which it loses headers, and what it keeps there.
     pub shrunk: BTreeMap<usize, (Scope, Extent)>,
     /// What has taken over at another site, with the index of the excuse that it has done so from.
@@ -89,6 +94,7 @@ enum Outcome {
 struct Outcomes {
     sets: Vec<(Outcome, Set)>,
     is_overlapped: bool,
+    is_beside_a_mistake: bool,
 }
 
 impl Engine {
@@ -120,7 +126,7 @@ impl<E: Excused> Walk<'_, E> {
         let touched = Scope::from_iter(areas.iter().flat_map(|it| plane.scope().within(it.dest.range())));
         let part = Scope::from_iter(touched.ranges().iter().flat_map(|&it| self.carry.part.within(it)));
         let areas = clip_to(&part, areas).into_iter().map(|it| Area { focus: None, ..it });
-        let (mut walked, mut too_complex, mut overlapped) = (Vec::new(), Vec::new(), Vec::new());
+        let [mut walked, mut too_complex, mut overlapped, mut beside]: [Vec<KeyRange>; 4] = Default::default();
         let mut found = BTreeMap::<Outcome, (Vec<KeyRange>, BTreeMap<_, Vec<KeyRange>>)>::new();
         for class in areas.flat_map(|it| it.classes(plane)) {
             if *visits == 0 || plane.budget.is_spent() {
@@ -134,17 +140,18 @@ impl<E: Excused> Walk<'_, E> {
                 continue;
             }
             let outcomes = walker.within_limits(plane, |walker| {
-                let Outcomes { sets, is_overlapped } = self.in_class(walker, (&class, &own), visits);
+                let mut outcomes = self.in_class(walker, (&class, &own), visits);
                 let in_matches = |(outcome, set)| {
                     Some((outcome, matches_of(&mut walker.bdd, set, class.dest.prefix)?))
                 };
-                Some((sets.into_iter().map(in_matches).collect::<Option<Vec<_>>>()?, is_overlapped))
+                Some((outcomes.sets.drain(..).map(in_matches).collect::<Option<Vec<_>>>()?, outcomes))
             });
-            let Some((outcomes, is_overlapped)) = outcomes else {
+            let Some((outcomes, Outcomes { is_overlapped, is_beside_a_mistake, .. })) = outcomes else {
                 too_complex.extend(own.ranges());
                 continue;
             };
             overlapped.extend(own.ranges().iter().filter(|_| is_overlapped));
+            beside.extend(own.ranges().iter().filter(|_| is_beside_a_mistake));
             let key = |&dst: &u128| Key { dst, ..class.dest.first() };
             for (outcome, matches) in outcomes {
                 let (classes, extent) = found.entry(outcome).or_default();
@@ -155,9 +162,9 @@ impl<E: Excused> Walk<'_, E> {
                 }
             }
         }
-        let [walked, too_complex, overlapped] = [walked, too_complex, overlapped].map(Scope::from_iter);
+        let [walked, too_complex, overlapped, beside_a_mistake] = [walked, too_complex, overlapped, beside].map(Scope::from_iter);
         let left = without(&part, &walked);
-        let mut carried = Carried { touched, left, too_complex, overlapped, ..Carried::default() };
+        let mut carried = Carried { touched, left, too_complex, overlapped, beside_a_mistake, ..Carried::default() };
         for (outcome, (classes, extent)) in found {
             let extent = extent.into_iter().map(|(fields, it)| (fields, Scope::from_iter(it))).collect();
             match outcome {
@@ -244,13 +251,15 @@ impl<E: Excused> Case<'_, E> {
         let (class, bdd) = (self.comparison.sides.after.class, &mut walker.bdd);
         let excused = self.excused_of(bdd, before, |_| true);
         let older = Vec::from_iter(zip(&before.all, &excused).map(|(it, &own)| bdd.minus(it.stands, own)));
-        let (meant, unmeant) = (before.findings(bdd, &excused), before.findings(bdd, &older));
+        let (mut meant, mut unmeant) = (before.findings(bdd, &excused), before.findings(bdd, &older));
+        self.forgive(bdd, &mut meant, &mut unmeant);
         let older = Vec::from_iter(zip(&before.all, older).filter(|it| !it.1.is_empty()));
         let was_excused = by_site(bdd, before, &excused);
         let mut worse = self.worse(bdd, after, &older, [&meant, &unmeant]);
         if self.excused.iter().any(|it| self.carry.excuses[it.0].hides_a_mistake()) {
             let clean = self.excused_of(bdd, before, |it| !it.hides_a_mistake());
-            let clean = before.findings(bdd, &clean);
+            let mut clean = before.findings(bdd, &clean);
+            self.forgive(bdd, &mut clean, &mut meant.clone());
             let stricter = self.worse(bdd, after, &older, [&clean, &unmeant]);
             let hiding = self.excused_of(bdd, after, E::hides_a_mistake);
             for ((own, stricter), hiding) in zip(zip(&mut worse, stricter), hiding) {
@@ -266,6 +275,7 @@ impl<E: Excused> Case<'_, E> {
             bdd.minus(root.stands, fine)
         });
         let failing = Vec::from_iter(failing);
+        let mistaken = bdd.union(&failing);
         let failing = after.findings(bdd, &failing);
         for (mark, &set) in &failing {
             let taken_over = bdd.and(set, get(&meant, mark));
@@ -275,6 +285,7 @@ impl<E: Excused> Case<'_, E> {
         let (covered, is_whole) = (self.covered(bdd, |_| true), self.carry.only.is_none());
         let is_sought = |site: &Site| self.carry.only.is_none_or(|it| it == site);
         for (site, it) in sites.iter().filter(|it| is_sought(it.0) && !it.1.brought.is_empty()) {
+            outcomes.is_beside_a_mistake |= !bdd.and(it.brought, mistaken).is_empty();
             let spare = bdd.minus(covered, it.stands);
             outcomes.sets.push((Outcome::Brought(it.causes(bdd, site, it.brought)), bdd.or(it.brought, spare)));
         }
@@ -300,6 +311,16 @@ impl<E: Excused> Case<'_, E> {
             self.add_heirs(bdd, before, &sites, outcomes);
             let is_dead = |it: &Marks| get(it, &Mark::Other(Finding::DeadEnd));
             self.follow_dead_ends(walker, before, is_dead(&failing), outcomes);
+        }
+    }
+
+    fn forgive(&self, bdd: &mut Bdd, meant: &mut Marks, unmeant: &mut Marks) {
+        let own = self.excused.iter().filter(|it| self.carry.forgiving.contains(&it.0));
+        let headers = bdd.union(&Vec::from_iter(own.map(|it| it.1)));
+        for (mark, set) in unmeant.iter_mut().filter(|it| matches!(it.0, Mark::Entry(..))) {
+            let forgiven = bdd.and(*set, headers);
+            bdd.grow_by(meant.entry(mark.clone()).or_default(), forgiven);
+            *set = bdd.minus(*set, headers);
         }
     }
 
@@ -343,6 +364,9 @@ impl<E: Excused> Case<'_, E> {
         let fresh = by_site(bdd, after, &fresh);
         let covered = self.covered(bdd, |_| true);
         let named = self.covered(bdd, |it| !Expect::is_blanket(from_ref(it)));
+        let prefix = self.comparison.sides.after.class.dest.prefix;
+        let exact = self.covered(bdd, |it| it.matching.dst.is_some_and(|it| prefix.covers(it.enclosing())));
+        let exact = bdd.and(exact, named);
         let mut sites = BTreeMap::<&Site, Standing>::new();
         for root in &after.all {
             let own = sites.entry(&root.site).or_default();
@@ -366,8 +390,14 @@ impl<E: Excused> Case<'_, E> {
             let open = bdd.and(open, covered);
             it.extended = bdd.and(open, stood);
             // A blanket `expect` isn't about a fault that its step only gives another cause.
-            let is_rewritten = it.roots.iter().flat_map(|it| &it.switches).any(|&it| self.is_rewritten(it));
-            let meant_by_name = if is_rewritten { named } else { bdd.minus(named, stood) };
+            let switches = || it.roots.iter().flat_map(|it| &it.switches);
+            let repeated = match switches().any(|&it| self.is_rewritten(it)) {
+                true => named,
+                false if switches().any(|it| self.shutting.contains(it)) => exact,
+                false => Set::NONE,
+            };
+            let renamed = bdd.minus(named, stood);
+            let meant_by_name = bdd.or(renamed, repeated);
             let own = bdd.or(fresh[site], meant_by_name);
             it.brought = bdd.and(open, own);
         }
@@ -398,11 +428,10 @@ impl<E: Excused> Case<'_, E> {
         zip(worse, cut).map(|(a, b)| bdd.or(a, b)).collect()
     }
 
-    /// Whether the step alters the switch's own rules for the class, or shuts one of its ports.
+    /// Whether the step alters the switch's own rules for the class.
     fn is_rewritten(&self, switch: SwitchId) -> bool {
         let class = self.comparison.sides.after.class;
-        self.shutting.contains(&switch)
-            || class.plane.delta().filters.iter().any(|it| it.switch == switch)
+        class.plane.delta().filters.iter().any(|it| it.switch == switch)
             || class.action(Side::Before, switch) != class.action(Side::After, switch)
     }
 

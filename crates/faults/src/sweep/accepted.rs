@@ -84,7 +84,7 @@ impl Debts {
         for Lapsed { cause, headers, since, edits } in self.lapsed.drain(..) {
             let due = headers.within.clone();
             let own = terms_of(&cause).map(|terms| Excuse { terms, headers: vec![headers] });
-            excuses.lapses.push(Lapse { since, edits, excuses: own.into_iter().collect(), due });
+            excuses.lapses.push(Lapse { since, edits, excuses: own.into_iter().collect(), is_forgiving: false, due });
         }
         let overlapped = union(self.suspended.iter().map(|it| &it.headers.within));
         let overlapped = (!self.suspended.is_empty()).then_some((Position(0), overlapped));

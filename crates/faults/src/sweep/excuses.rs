@@ -51,12 +51,15 @@ pub(super) struct Terms {
 }
 
 /// Some destinations' excuses as they were before a mistake overlapped them, or a step that wasn't walked.
+/// Or as they were made, if a mistake stood then.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Lapse {
     pub since: Position,
     /// Those of the network since then.
     pub edits: Vec<Edit>,
     pub excuses: Vec<Excuse>,
+    /// The excuses that were made at that position cover the entries that the mistake kept from them.
+    pub is_forgiving: bool,
     /// What has changed since its last review.
     #[serde(with = "as_prefixes")]
     pub due: Scope,
@@ -215,7 +218,8 @@ impl Excuses {
     pub fn merge(&mut self, other: Self) {
         self.current.extend(other.current);
         for lapse in other.lapses {
-            let Some(own) = self.lapses.iter_mut().find(|it| it.since == lapse.since) else {
+            let is_alike = |it: &&mut Lapse| (it.since, it.is_forgiving) == (lapse.since, lapse.is_forgiving);
+            let Some(own) = self.lapses.iter_mut().find(is_alike) else {
                 self.lapses.push(lapse);
                 continue;
             };

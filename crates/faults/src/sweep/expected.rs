@@ -199,24 +199,25 @@ impl Replay<'_> {
         let &Turn { position, step, expects, ref before, ref excuses } = turn;
         let is_an_alarm = self.sweep.verdicts.is_an_alarm(position, step);
         let watched = scope_of(excuses.iter().filter(|it| is_an_alarm || !it.terms.is_wide));
-        let carry = Carry { excuses, expects, part: &union([&watched, expected]), only: None };
+        let carry = Carry { excuses, expects, forgiving: &[], part: &union([&watched, expected]), only: None };
         let mut carried = engine.apply_carrying(step, &carry, &mut self.visits[0]);
         let known = self.excuses.current.len();
         self.take_in(position, &mut carried);
 
         let rest = union([&carried.left, &carried.too_complex]);
-        let (mut lapsing, mut due) = (carried.overlapped, Scope::default());
+        let (mut lapsing, mut due, mut beside) = (carried.overlapped, Scope::default(), carried.beside_a_mistake);
         if !rest.ranges().is_empty() {
             let (overlapped, doubted) = self.carry_the_rest(turn, &rest, is_an_alarm);
             due = doubted;
             lapsing = union([&lapsing, &overlapped, &due]);
-            self.excuse_the_rest(turn, engine, &intersection(&rest, expected));
+            beside = union([&beside, &self.excuse_the_rest(turn, engine, &intersection(&rest, expected))]);
         }
         for lapse in &mut self.excuses.lapses {
             lapse.due = union([&lapse.due, &intersection(&carried.touched, &scope_of(&lapse.excuses))]);
         }
         self.excuses.lapse((Position(position.0 - 1), excuses), &lapsing, &due);
         self.excuses.lapses.iter_mut().for_each(|it| it.edits.extend(step.edits.iter().cloned()));
+        self.excuses.lapse_as_made(position, &beside);
 
         let has_made = self.excuses.current[known..].iter().any(|it| it.terms.made == position);
         if has_made || self.excuses.writes.may_be_taken_back_by(step) {
@@ -241,7 +242,7 @@ impl Replay<'_> {
     }
 
     fn walk_upstream(&mut self, turn: &Turn, site: &Site, part: &Scope) -> Carried {
-        let carry = Carry { excuses: &turn.excuses, expects: turn.expects, part, only: Some(site) };
+        let carry = Carry { excuses: &turn.excuses, expects: turn.expects, forgiving: &[], part, only: Some(site) };
         let mut carried = turn.before.snapshot().apply_carrying(turn.step, &carry, &mut self.visits[1]);
         self.take_in(turn.position, &mut carried);
         self.has_given_up |= !carried.too_complex.ranges().is_empty();
@@ -271,11 +272,13 @@ impl Replay<'_> {
         (union(&overlapped), union(&due))
     }
 
-    fn excuse_the_rest(&mut self, turn: &Turn, after: &Engine, part: &Scope) {
+    /// Returns where a mistake may stand beside what it excuses.
+    fn excuse_the_rest(&mut self, turn: &Turn, after: &Engine, part: &Scope) -> Scope {
         if part.ranges().is_empty() || turn.position > self.through {
-            return;
+            return Scope::default();
         }
         let audited = older::audit(turn, after, part, self.wanted);
+        let beside = scope_of(audited.excuses.iter().filter(|it| it.terms.hides_a_mistake));
         self.excuses.current.extend(audited.excuses);
         let mut left = Vec::new();
         for (site, shared) in audited.shared {
@@ -289,6 +292,7 @@ impl Replay<'_> {
         let (within, through) = (union(&left), turn.position);
         let unread = Unread { after: Position(through.0 - 1), through, within };
         self.excuses.unread.extend((!unread.within.ranges().is_empty()).then_some(unread));
+        beside
     }
 
     /// An excuse covers only its own causes once any write is taken back, and ends with the last. A step

@@ -51,7 +51,16 @@ impl Excuses {
         let part = scope_of(&own);
         if !part.ranges().is_empty() {
             let (excuses, due) = (excuses::within(excuses, &part), intersection(due, &part));
-            self.lapses.push(Lapse { since, edits: Vec::new(), excuses, due });
+            self.lapses.push(Lapse { since, edits: Vec::new(), excuses, is_forgiving: false, due });
+        }
+    }
+
+    /// Keeps those that a step has just made beside a mistake. Once that is mended, more entries may come to them.
+    pub fn lapse_as_made(&mut self, since: Position, part: &Scope) {
+        let made = self.current.iter().filter(|it| it.terms.made == since && !it.terms.is_wide);
+        let excuses = excuses::within(&self.current, &intersection(&scope_of(made), part));
+        if !excuses.is_empty() {
+            self.lapses.push(Lapse { since, edits: Vec::new(), excuses, is_forgiving: true, due: Scope::default() });
         }
     }
 
@@ -82,8 +91,12 @@ impl Lapse {
     fn review(&mut self, (engine, step): (&Engine, &Step), part: &Scope, budget: &mut Budget) -> Vec<Excuse> {
         let old = excuses::within(&self.excuses, part);
         let (mut back, [spare, visits]) = (old.clone(), &mut budget.visits);
-        let carry = Carry { excuses: &old, expects: &[], part, only: None };
+        let forgiving = (0..old.len()).filter(|&it| self.is_forgiving && old[it].terms.made == self.since);
+        let forgiving = &Vec::from_iter(forgiving);
+        let carry = Carry { excuses: &old, expects: &[], forgiving, part, only: None };
         let mut carried = engine.snapshot().apply_carrying(step, &carry, spare);
+        // The mistake itself may have moved.
+        carried.heirs.retain(|_, _| !self.is_forgiving);
         excuses::update(&mut back, &mut carried);
         // Only a walk from all starts finds heirs.
         let narrow = scope_of(old.iter().filter(|it| !it.terms.is_wide));

@@ -54,7 +54,7 @@ fn each_sort_of_cause_stays_silent_for_its_own_destinations() {
     let mut own = Upgraded::new(world, json!({"accepted": all, "strays": []}));
     assert_eq!(own.causes(), NONE);
     own.world.submit("spine1", vec![route(RACKS[2], "deny".into())]);
-    assert_eq!(own.causes(), ["spine1 has a route that denies what other paths deliver"]);
+    assert_eq!(own.causes(), ["packets go round leaf2, spine2"], "it now cuts entries off");
 }
 
 #[test]

@@ -87,9 +87,9 @@ fn later_sweeps_finish_telling_expected_headers_from_older_ones() {
     scene.leader.visits = VISITS;
     scene.world.submit_expecting("tor1", vec![route(ALL, json!({"ports": ["up1"]}))], json!({"dst": ALL}));
     scene.round();
-    assert!(scene.leader.is_unchecked);
     scene.leader.fail_over();
     assert_ne!(scene.settle(), 0, "port 80 was lost before");
+    assert!(scene.leader.is_unchecked, "one sweep wasn't enough");
     scene.world.submit("tor1", vec![web("up2")]);
     assert_eq!(scene.settle(), 0);
 }

@@ -270,7 +270,8 @@ fn traffic_that_is_sent_into_an_expected_fault_while_nothing_delivers_it_pages_o
     fabric.play(|play| {
         play.mean("spine1", [route(RACKS[0], "discard".into())], expect(Kind::BlackHole, RACKS[0]));
         play.change("leaf1", [filter("f", json!({"dst": RACKS[0], "dport": 22}), "deny".into())]);
-        let astray = filter("f", json!({"dst": RACKS[0], "dport": 22}), json!({"ports": ["up1"]}));
+        let matching = json!({"vrf": "default", "dst": RACKS[0], "dport": 22});
+        let astray = filter("f", matching, json!({"ports": ["up1"]}));
         assert!(play.change("leaf3", [astray]).is_safe());
         play.change("leaf1", [unfilter("f")]);
         play.assert_pages(RACKS[0]);

@@ -35,6 +35,7 @@ struct Trial {
     scene: Scene,
     switches: Vec<&'static str>,
     mix: Mix,
+    has_a_bridge: bool,
     stories: Stories,
     /// Those whose delivery ended as their own switch came to deny all of its rack, with no `expect`.
     fenced: BTreeSet<Header>,
@@ -46,8 +47,9 @@ impl Trial {
     fn new(seed: u64, mix: Mix) -> Self {
         let fabric =
             if seed.is_multiple_of(2) { Fabric::new().with_border() } else { Fabric::new() };
+        let has_a_bridge = seed % 5 == 4;
         let fabric =
-            if seed % 5 == 4 { fabric.with_bridge() } else { fabric.with_vip().with_tunnels() };
+            if has_a_bridge { fabric.with_bridge() } else { fabric.with_vip().with_tunnels() };
         let fabric = if mix.is_firewalled { fabric.with_firewall() } else { fabric };
         let headers = PREFIXES.iter().chain(&OTHERS).flat_map(|it| {
             let dst: Prefix = it.parse().unwrap();
@@ -67,6 +69,7 @@ impl Trial {
             scene,
             switches: fabric.tables.iter().map(|it| it.0).collect(),
             mix,
+            has_a_bridge,
             undos: Vec::new(),
             rng: StdRng::seed_from_u64(seed),
         }
@@ -182,7 +185,10 @@ impl Trial {
     }
 
     fn due(&self, header: &Header, kind: Kind) -> Due {
-        self.stories.due(header, kind, self.scene.world.waivers.iter().map(|it| &it.expect))
+        let due = self.stories.due(header, kind, self.scene.world.waivers.iter().map(|it| &it.expect));
+        // The bridge's own switch has declared its rack too.
+        let is_declared = self.has_a_bridge && RACKS[2].parse::<Prefix>().unwrap().holds(header.family, header.dst);
+        if is_declared { due.min(Due::Either) } else { due }
     }
 
     /// Returns how many headers had to page, and how many to be silent although they had a finding.

@@ -94,7 +94,9 @@ fn an_expected_loop_is_silent_after_an_overlap_although_its_prefixes_have_a_newe
     let mut joining = turn("t2", ALL, &["t2"]);
     joining["action"] = json!({"ports": ["t1"]});
     assert!(scene.world.submit("spine1", vec![joining]).is_safe());
-    assert_ne!(scene.settle(), 0, "another entry comes to the older loop");
+    assert_eq!(scene.settle(), 0, "an entry moves from one expected loop to the other");
+    scene.world.submit("tor2", vec![turn("astray", FEW, &["h", "up1"])]);
+    assert_ne!(scene.settle(), 0, "another comes to it by mistake");
 }
 
 fn overlapped_beyond_the_history() -> Scene {
