@@ -1,15 +1,13 @@
-//! Says which headers are delivered, and of which a step ends the last delivery.
+//! Says which headers are delivered, and of which a step ends a delivery.
 //!
 //! An audit takes a header that nothing delivers for unused, so whoever follows outages has to ask.
-//! Each class is walked, and takes one of the caller's `visits` for each vertex. An answer is exact
-//! but for the destinations that it calls unknown, and for headers that take too many matches.
+//! A header is delivered if that is so from some *start*: an entry, or any switch's own packet. Each class
+//! is walked from the nearest starts that settle the question. An answer is exact but for the
+//! destinations that it calls unknown.
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::iter::zip;
 
-use hopcheck_model::{
-    End, Interval, Key, KeyRange, Masked, Match, Port, Prefix, Scope, Stage, Step, SwitchId,
-};
+use hopcheck_model::{End, Key, KeyRange, Match, Prefix, Scope, Stage, Step, SwitchId};
 use hopcheck_tables::ActionId;
 
 use super::extents::own_ranges;
@@ -17,26 +15,37 @@ use super::local::excused;
 use crate::Engine;
 use crate::area::{Area, Areas, areas, changed_switches, clip};
 use crate::budget::Job;
-use crate::sets::{Bdd, Set};
+use crate::sets::{Bdd, FieldSets, Fields, Set};
 use crate::store::{Plane, Side, View};
 use crate::walk::{Analysis, Class, Fate, Packet, State, VertexId, Walker};
 
 /// A class is unknown if its answer takes more ranges of destinations than this.
 const MOST_RANGES: usize = 65_536;
-/// Past so many matches of the other fields, a class's answer has a few wider ones that hold them.
-const MOST_MATCHES: usize = 256;
 
-/// Some headers, as far as they could be worked out.
-#[derive(Clone, Debug, Default)]
-pub struct Bounded {
-    /// For each of some disjoint matches of the other fields, the destinations that go with it.
-    pub found: BTreeMap<Match, Scope>,
-    pub unknown: Scope,
-    /// The classes of which every destination is found: each of their ranges, with their prefix.
-    pub classes: Vec<(KeyRange, Prefix)>,
+/// What a series of questions shares.
+#[derive(Default)]
+pub struct Inquiry {
+    /// Those of the answers.
+    pub sets: FieldSets,
+    /// A walk takes one for each vertex. With none left, all is unknown.
+    pub visits: usize,
 }
 
-type Parts = Vec<(RangeInclusive<u128>, Match)>;
+/// Some sets of headers, as far as they could be worked out.
+#[derive(Clone, Debug)]
+pub struct Bounded<const N: usize> {
+    /// The pieces of each set are disjoint.
+    pub found: [Vec<Piece>; N],
+    pub unknown: Scope,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Piece {
+    pub range: KeyRange,
+    pub fields: Fields,
+    /// That of its class, if the set has some header for each of that's destinations.
+    pub prefix: Option<Prefix>,
+}
 
 impl Engine {
     /// Without one, its routes alone say what it delivers.
@@ -58,152 +67,129 @@ impl Engine {
         ways.len() > 1 && ways[0].acl.is_some() && has(false, true) && has(true, false)
     }
 
-    /// The destinations in a part of the scope for which some start's packet with these fields is
-    /// delivered by way of this switch. Each is found whole.
-    pub fn delivered_by(
-        &mut self,
-        switch: SwitchId,
-        (fields, part): (Match, &Scope),
-        visits: &mut usize,
-    ) -> Bounded {
-        self.ask((fields, part), visits, |walk| {
-            let view = walk.class.plane.view(Side::After);
-            let mut sure = walk.delivered(view, &[State { switch, arrival: None }]);
-            let (own, prefix) = (walk.destinations(sure)?, walk.class.dest.prefix);
-            if own == [(prefix.bits()..=prefix.last(), Match::ANY)] {
-                return Some(own);
-            }
-            let possible = walk.delivered(view, &states_of(view, &[switch]));
-            if own != walk.destinations(possible)? {
-                let passing = walk.delivered_through(switch);
-                sure = walk.bdd().and(passing, possible);
-            }
-            walk.destinations(sure)
-        })
+    /// The headers in a part of the scope that are delivered by way of a switch.
+    pub fn delivered_by(&mut self, switch: SwitchId, part: &Scope, own: &mut Inquiry) -> Bounded<1> {
+        self.ask(part, own, |walk| [walk.delivered_by(switch, &[Reach::Neighbours, Reach::All])])
     }
 
-    /// The destinations in a part of the scope for which the switch would get a packet delivered that
-    /// came in by a live link, but not the same packet of its own. None need come. Each is found whole.
-    pub fn admitted_by(&mut self, switch: SwitchId, part: &Scope, visits: &mut usize) -> Bounded {
-        self.ask((Match::ANY, part), visits, |walk| {
-            let view = walk.class.plane.view(Side::After);
-            let mut arrivals = states_of(view, &[switch]);
-            arrivals.retain(|it| {
-                it.arrival.as_ref().is_some_and(|port| {
-                    matches!(&view.network.switch(switch).ports[port], Port::Link { peer, peer_port }
-                        if !view.is_down(switch, port) && !view.is_down(*peer, peer_port))
-                })
-            });
-            let own = walk.delivered(view, &[State { switch, arrival: None }]);
-            let linked = walk.delivered(view, &arrivals);
-            let admitted = walk.bdd().minus(linked, own);
-            walk.destinations(admitted)
-        })
+    /// Those of them that start there or at a neighbour. That is mostly all, and quick in any network.
+    pub fn delivered_near(&mut self, switch: SwitchId, part: &Scope, own: &mut Inquiry) -> Bounded<1> {
+        self.ask(part, own, |walk| [walk.delivered_by(switch, &[Reach::Neighbours])])
     }
 
-    /// The headers with these fields, in a part of the scope, that are delivered from no start.
-    pub fn undelivered(&mut self, headers: (Match, &Scope), visits: &mut usize) -> Bounded {
-        self.ask(headers, visits, |walk| {
+    /// The headers in a part of the scope that are delivered, and not just to a local prefix. Then those of
+    /// the others that are only denied, while their destination has some that are delivered.
+    pub fn delivered(&mut self, part: &Scope, own: &mut Inquiry) -> Bounded<2> {
+        self.ask(part, own, |walk| {
             let view = walk.class.plane.view(Side::After);
-            let wanted = walk.delivered(view, &starts(view));
-            walk.matches(!wanted)
-        })
-    }
-
-    /// The headers in a part of the scope that are delivered, and not just to a local prefix.
-    pub fn delivered_beyond_local(&mut self, part: &Scope, visits: &mut usize) -> Bounded {
-        self.ask((Match::ANY, part), visits, |walk| {
-            let (analysis, roots) = walk.analyse_starts();
+            let (analysis, roots) = walk.analyse(view, &starts(view));
             let all = Vec::from_iter(roots.iter().map(|&it| analysis.fate(it).delivered));
             let local = excused(walk.walker, &analysis, &roots, End::NoRoute);
             let all = walk.bdd().union(&all);
-            let beyond = walk.bdd().minus(all, local);
-            walk.matches(beyond)
+            let delivered = walk.bdd().minus(all, local);
+            let failing = walk.failing(view, &analysis, &roots);
+            let bdd = walk.bdd();
+            let (used, others) = (bdd.whole_destinations(delivered), bdd.or(delivered, failing));
+            [delivered, bdd.minus(used, others)]
         })
     }
 
-    /// Applies a step, and returns the headers in a part of the scope whose last delivery it turns into
-    /// a loss or a loop. A link's own addresses aren't among them.
-    pub fn apply_losing(&mut self, step: &Step, part: &Scope, visits: &mut usize) -> Bounded {
+    /// Applies a step. Returns headers in a part of the scope that were delivered before it, among them all
+    /// whose last delivery it ends. Others may still be delivered. A link's own addresses are left out.
+    ///
+    /// 1. Those that it has turned into a loss or a loop.
+    /// 2. Those that it has denied, if they are lost elsewhere or their whole destination is denied.
+    /// 3. The others that it has denied.
+    pub fn apply_ending(&mut self, step: &Step, part: &Scope, own: &mut Inquiry) -> Bounded<3> {
         let mut before = self.fork();
-        let mut lost = self.across_within(step, Some(part), |plane, walker| {
+        let mut ended = self.across_within(step, Some(part), |plane, walker| {
             Job::Audit.run(plane, walker, |plane, walker| {
-                each_class(plane, walker, areas(plane), visits, |walk| {
-                    let lost = walk.lost();
-                    // Wider matches would hold packets that were being lost anyway, and may never come back.
-                    (!(walk.takes_many_matches(lost) && walk.lost_others_before(lost)))
-                        .then_some(())?;
-                    walk.matches(lost)
-                })
+                each_class(plane, walker, areas(plane), own, |walk| walk.ended())
             })
         });
-        for within in lost.found.values_mut() {
-            let mut others = before.ask((Match::ANY, within), visits, |walk| {
-                let own = walk.a_links_own();
-                walk.destinations(!own)
+        let all = Scope::from_iter(ended.found.iter().flatten().map(|it| it.range));
+        if !all.ranges().is_empty() {
+            let Bounded { found: [others], unknown } = before.ask(&all, own, |walk| {
+                let links = walk.a_links_own();
+                [walk.bdd().whole_destinations(!links)]
             });
-            *within = others.found.remove(&Match::ANY).unwrap_or_default();
-            lost.unknown =
-                lost.unknown.ranges().iter().chain(others.unknown.ranges()).copied().collect();
+            let others = Scope::from_iter(others.iter().map(|it| it.range));
+            for pieces in &mut ended.found {
+                let cut = |it: Piece| others.within(it.range).map(move |range| Piece { range, ..it });
+                *pieces = pieces.drain(..).flat_map(cut).collect();
+            }
+            ended.unknown = ended.unknown.ranges().iter().chain(unknown.ranges()).copied().collect();
         }
-        lost
+        ended
     }
 
-    fn ask(
+    fn ask<const N: usize>(
         &mut self,
-        (fields, part): (Match, &Scope),
-        visits: &mut usize,
-        parts_of: impl FnMut(&mut Walk) -> Option<Parts>,
-    ) -> Bounded {
+        part: &Scope,
+        inquiry: &mut Inquiry,
+        sets_of: impl FnMut(&mut Walk) -> [Set; N],
+    ) -> Bounded<N> {
         self.auditing(part, |plane, walker| {
-            let areas = clip(plane, Area::of(plane, &fields).collect());
-            each_class(plane, walker, areas, visits, parts_of)
+            let areas = clip(plane, Area::of(plane, &Match::ANY).collect());
+            each_class(plane, walker, areas, inquiry, sets_of)
         })
     }
 }
 
-fn each_class(
+fn each_class<const N: usize>(
     plane: &Plane,
     walker: &mut Walker,
     areas: Areas,
-    visits: &mut usize,
-    mut parts_of: impl FnMut(&mut Walk) -> Option<Parts>,
-) -> Bounded {
-    let (mut found, mut unknown) = (BTreeMap::<Match, Vec<KeyRange>>::new(), Vec::new());
-    let mut classes = Vec::new();
+    Inquiry { sets, visits }: &mut Inquiry,
+    mut sets_of: impl FnMut(&mut Walk) -> [Set; N],
+) -> Bounded<N> {
+    let (mut found, mut unknown) = ([(); N].map(|()| Vec::new()), Vec::new());
     for area in areas {
         if *visits == 0 {
             unknown.extend(plane.scope().within(area.dest.range()));
             continue;
         }
-        for class in area.classes(plane) {
+        // What becomes of a header can depend on the others of its destination.
+        for class in (Area { focus: None, ..area }).classes(plane) {
             let own = own_ranges(plane, class.dest).into_iter();
             let own = Scope::from_iter(own.flat_map(|it| plane.scope().within(it)));
             if own.ranges().is_empty() {
                 continue;
             }
-            let parts = walker.within_limits(plane, |walker| {
-                (*visits > 0).then(|| parts_of(&mut Walk { walker, class: &class, visits }))?
+            let prefix = class.dest.prefix;
+            let runs = walker.within_limits(plane, |walker| {
+                (*visits > 0).then_some(())?;
+                let all = sets_of(&mut Walk { walker, class: &class, visits });
+                all.iter().map(|&it| walker.bdd.by_dst(it, prefix, MOST_RANGES)).collect()
             });
-            let Some(parts) = parts else {
+            let Some::<Vec<_>>(runs) = runs else {
                 unknown.extend(own.ranges());
                 continue;
             };
             let key = |&dst: &u128| Key { dst, ..class.dest.first() };
-            let mut named = Vec::new();
-            for (dsts, fields) in parts {
-                for it in own.within(KeyRange { first: key(dsts.start()), last: key(dsts.end()) }) {
-                    found.entry(fields).or_default().push(it);
-                    named.push(it);
+            for (pieces, runs) in zip(&mut found, runs) {
+                let known = pieces.len();
+                for (dsts, set) in runs {
+                    let whole = KeyRange { first: key(dsts.start()), last: key(dsts.end()) };
+                    let fields = sets.copy(&walker.bdd, set);
+                    pieces.extend(own.within(whole).map(|range| Piece { range, fields, prefix: None }));
                 }
-            }
-            if Scope::from_iter(named) == own {
-                classes.extend(own.ranges().iter().map(|&it| (it, class.dest.prefix)));
+                let new = &mut pieces[known..];
+                if Scope::from_iter(new.iter().map(|it| it.range)) == own {
+                    new.iter_mut().for_each(|it| it.prefix = Some(prefix));
+                }
             }
         }
     }
-    let found = found.into_iter().map(|(fields, all)| (fields, all.into_iter().collect()));
-    Bounded { found: found.collect(), unknown: unknown.into_iter().collect(), classes }
+    Bounded { found, unknown: unknown.into_iter().collect() }
+}
+
+/// How far from some switches the starts lie that are tried.
+#[derive(Clone, Copy)]
+enum Reach {
+    Own,
+    Neighbours,
+    All,
 }
 
 /// The work on one class.
@@ -218,85 +204,111 @@ impl<'a> Walk<'a> {
         &mut self.walker.bdd
     }
 
-    fn fates(&mut self, view: View, states: &[State]) -> Vec<Fate> {
+    fn analyse(&mut self, view: View<'a>, states: &[State]) -> (Analysis<'a>, Vec<VertexId>) {
         let roots = Vec::from_iter(states.iter().map(|it| it.vertex(view)));
-        let analysis = Analysis::new(self.walker, view, self.class, roots.iter().copied());
-        *self.visits = self.visits.saturating_sub(analysis.graph.len());
-        roots.into_iter().map(|root| analysis.fate(analysis.graph.id(root))).collect()
-    }
-
-    fn delivered(&mut self, view: View, states: &[State]) -> Set {
-        let mut all = Vec::from_iter(self.fates(view, states).into_iter().map(|it| it.delivered));
-        all.dedup();
-        self.bdd().union(&all)
-    }
-
-    /// What one of the states delivered before the open step, and now loses or sends round.
-    fn spoiled(&mut self, [before, after]: [View; 2], mut states: Vec<State>) -> Set {
-        states.retain(|State { switch, arrival }| {
-            let has_it = |port| after.network.switch(*switch).ports.contains_key(port);
-            after.network.has_switch(*switch) && arrival.as_ref().is_none_or(has_it)
-        });
-        let mut all = Set::NONE;
-        for (old, new) in self.fates(before, &states).into_iter().zip(self.fates(after, &states)) {
-            let bdd = self.bdd();
-            let (ended, failing) =
-                (bdd.minus(old.delivered, new.delivered), bdd.union(&[new.lost, new.looping]));
-            let own = bdd.and(ended, failing);
-            bdd.grow_by(&mut all, own);
-        }
-        all
-    }
-
-    fn lost(&mut self) -> Set {
-        let views @ [before, after] = Side::BOTH.map(|side| self.class.plane.view(side));
-        if !views.iter().all(|it| it.network.has_vrf(self.class.dest.vrf)) {
-            return Set::NONE;
-        }
-        // A path is the same up to its first changed switch, and few lie downstream of those.
-        let changed = states_of(before, &changed_switches(self.class));
-        if !self.class.plane.is_edited() && self.spoiled(views, changed).is_empty() {
-            return Set::NONE;
-        }
-        let (spoiled, wanted) =
-            (self.spoiled(views, starts(before)), self.delivered(after, &starts(after)));
-        self.bdd().minus(spoiled, wanted)
-    }
-
-    fn takes_many_matches(&mut self, set: Set) -> bool {
-        let (class, bdd) = (self.class, self.bdd());
-        let set = class.focused(bdd, set);
-        bdd.matches(set, class.dest.prefix, MOST_RANGES).is_none_or(|all| are_many(&all))
-    }
-
-    fn lost_others_before(&mut self, set: Set) -> bool {
-        let (class, view) = (self.class, self.class.plane.view(Side::Before));
-        let fates = self.fates(view, &starts(view));
-        let bdd = self.bdd();
-        let failing = bdd.union(&Vec::from_iter(fates.iter().flat_map(|it| [it.lost, it.looping])));
-        let others = bdd.minus(failing, set);
-        !class.focused(bdd, others).is_empty()
-    }
-
-    fn analyse_starts(&mut self) -> (Analysis<'a>, Vec<VertexId>) {
-        let view = self.class.plane.view(Side::After);
-        let roots = Vec::from_iter(starts(view).iter().map(|it| it.vertex(view)));
         let analysis = Analysis::new(self.walker, view, self.class, roots.iter().copied());
         *self.visits = self.visits.saturating_sub(analysis.graph.len());
         let roots = Vec::from_iter(roots.into_iter().map(|it| analysis.graph.id(it)));
         (analysis, roots)
     }
 
-    /// What comes to the switch from some start, and is delivered from there.
-    fn delivered_through(&mut self, switch: SwitchId) -> Set {
-        let (analysis, roots) = self.analyse_starts();
-        let (graph, bdd, mut all) = (&analysis.graph, self.bdd(), Set::NONE);
-        let reached = graph.forward(bdd, roots.iter().map(|&it| (it, Set::ALL)), |_| true);
-        for id in (0..graph.len()).filter(|&it| graph.vertex(it).switch() == Some(switch)) {
-            let own = bdd.and(reached[id], analysis.fate(id).delivered);
-            bdd.grow_by(&mut all, own);
+    fn fates(&mut self, view: View<'a>, states: &[State]) -> Vec<Fate> {
+        let (analysis, roots) = self.analyse(view, states);
+        roots.into_iter().map(|it| analysis.fate(it)).collect()
+    }
+
+    fn any_delivered(&mut self, fates: &[Fate]) -> Set {
+        let mut all = Vec::from_iter(fates.iter().map(|it| it.delivered));
+        all.dedup();
+        self.bdd().union(&all)
+    }
+
+    fn delivered(&mut self, view: View<'a>, states: &[State]) -> Set {
+        let fates = self.fates(view, states);
+        self.any_delivered(&fates)
+    }
+
+    /// What an entry loses, or any start sends round. The roots are those of [`starts`].
+    fn failing(&mut self, view: View, analysis: &Analysis, roots: &[VertexId]) -> Set {
+        let all = zip(starts(view), roots).flat_map(|(state, &root)| {
+            let (fate, is_transit) = (analysis.fate(root), view.network.switch(state.switch).transit);
+            [fate.looping, if is_transit && state.arrival.is_none() { Set::NONE } else { fate.lost }]
+        });
+        let mut all = Vec::from_iter(all.filter(|it| !it.is_empty()));
+        all.dedup();
+        self.bdd().union(&all)
+    }
+
+    fn delivered_by(&mut self, switch: SwitchId, reaches: &[Reach]) -> Set {
+        let view = self.class.plane.view(Side::After);
+        let mut sure = self.delivered(view, &starts_around(view, &[switch], Reach::Own));
+        if sure == Set::ALL {
+            return sure;
         }
-        all
+        let possible = self.delivered(view, &states_of(view, &[switch]));
+        for &reach in reaches {
+            if self.bdd().minus(possible, sure).is_empty() {
+                break;
+            }
+            let (analysis, roots) = self.analyse(view, &starts_around(view, &[switch], reach));
+            let (graph, bdd) = (&analysis.graph, self.bdd());
+            let reached = graph.forward(bdd, roots.iter().map(|&it| (it, Set::ALL)), |_| true);
+            for id in (0..graph.len()).filter(|&it| graph.vertex(it).switch() == Some(switch)) {
+                let own = bdd.and(reached[id], analysis.fate(id).delivered);
+                bdd.grow_by(&mut sure, own);
+            }
+        }
+        sure
+    }
+
+    fn ended(&mut self) -> [Set; 3] {
+        let plane = self.class.plane;
+        let views @ [before, after] = Side::BOTH.map(|side| plane.view(side));
+        if !views.iter().all(|it| it.network.has_vrf(self.class.dest.vrf)) {
+            return [Set::NONE; 3];
+        }
+        // A path is the same up to its first changed switch, and few lie downstream of those.
+        let changed = changed_switches(self.class);
+        let mut states = if plane.is_edited() { starts(before) } else { states_of(before, &changed) };
+        states.retain(|State { switch, arrival }| {
+            let has_it = |port| after.network.switch(*switch).ports.contains_key(port);
+            after.network.has_switch(*switch) && arrival.as_ref().is_none_or(has_it)
+        });
+        let old = self.fates(before, &states);
+        if old.iter().all(|it| it.delivered.is_empty()) {
+            return [Set::NONE; 3];
+        }
+        let new = self.fates(after, &states);
+        let (mut ended, mut lost) = (Set::NONE, Set::NONE);
+        for (old, new) in zip(&old, &new) {
+            let bdd = self.bdd();
+            let (own, failing) = (bdd.minus(old.delivered, new.delivered), bdd.or(new.lost, new.looping));
+            let spoiled = bdd.and(own, failing);
+            bdd.grow_by(&mut ended, own);
+            bdd.grow_by(&mut lost, spoiled);
+        }
+        // No packet need come to a state.
+        let mut unproved = ended;
+        for reach in [Reach::Own, Reach::Neighbours, Reach::All] {
+            if !unproved.is_empty() {
+                let delivered = self.delivered(before, &starts_around(before, &changed, reach));
+                unproved = self.bdd().minus(unproved, delivered);
+            }
+        }
+        let left = self.any_delivered(&new);
+        let bdd = self.bdd();
+        let (ended, lost) = (bdd.minus(ended, unproved), bdd.minus(lost, unproved));
+        let (denied, used) = (bdd.minus(ended, lost), bdd.whole_destinations(left));
+        let mut harmless = bdd.and(denied, used);
+        if !harmless.is_empty() {
+            let (analysis, roots) = self.analyse(after, &starts(after));
+            let fates = Vec::from_iter(roots.iter().map(|&it| analysis.fate(it)));
+            let (left, failing) = (self.any_delivered(&fates), self.failing(after, &analysis, &roots));
+            let bdd = self.bdd();
+            let (used, unlost) = (bdd.whole_destinations(left), bdd.minus(harmless, failing));
+            harmless = bdd.and(unlost, used);
+        }
+        [lost, self.bdd().minus(denied, harmless), harmless]
     }
 
     fn a_links_own(&mut self) -> Set {
@@ -305,7 +317,8 @@ impl<'a> Walk<'a> {
         if !plane.network().vrfs().any(has_a_link) {
             return Set::NONE;
         }
-        let (analysis, roots) = self.analyse_starts();
+        let view = plane.view(Side::After);
+        let (analysis, roots) = self.analyse(view, &starts(view));
         let own = excused(self.walker, &analysis, &roots, End::Discard);
         let leaked = self.leaked_to_links(&analysis, &roots);
         self.bdd().union(&[own, leaked])
@@ -331,72 +344,27 @@ impl<'a> Walk<'a> {
         }
         bdd.minus(all, others)
     }
-
-    /// Those of which the set has any header.
-    fn destinations(&mut self, set: Set) -> Option<Parts> {
-        let (class, mut all) = (self.class, Parts::new());
-        let set = class.focused(self.bdd(), set);
-        let runs = self.bdd().by_dst(set, class.dest.prefix, MOST_RANGES)?;
-        for (dsts, _) in runs.into_iter().filter(|it| !it.1.is_empty()) {
-            let joined = all.pop_if(|(last, _)| last.end().checked_add(1) == Some(*dsts.start()));
-            all.push((
-                *joined.as_ref().map_or(&dsts, |it| &it.0).start()..=*dsts.end(),
-                Match::ANY,
-            ));
-        }
-        Some(all)
-    }
-
-    fn matches(&mut self, set: Set) -> Option<Parts> {
-        let class = self.class;
-        let set = class.focused(self.bdd(), set);
-        let Some(all) = self.bdd().matches(set, class.dest.prefix, MOST_RANGES) else {
-            let fields = class.focus.unwrap_or_default();
-            return Some(self.destinations(set)?.into_iter().map(|it| (it.0, fields)).collect());
-        };
-        // Lists of sources are the usual cause, so the ports are kept if they can be.
-        let all = joined_if_many(all, |it| Match { src: None, ..it });
-        Some(joined_if_many(all, |_| Match::ANY))
-    }
 }
 
-fn are_many(all: &Parts) -> bool {
-    foldhash::HashSet::from_iter(all.iter().map(|it| it.1)).len() > MOST_MATCHES
-}
-
-/// Has one match for all that have the same destinations and the same `key`.
-fn joined_if_many(all: Parts, key: fn(Match) -> Match) -> Parts {
-    if !are_many(&all) {
-        return all;
-    }
-    let mut joined = BTreeMap::<_, Match>::new();
-    for (dsts, fields) in all {
-        let own = joined.entry((dsts.into_inner(), key(fields))).or_insert(fields);
-        *own = around(own, &fields);
-    }
-    joined.into_iter().map(|(((first, last), _), fields)| (first..=last, fields)).collect()
-}
-
-/// The narrowest match of the other fields that holds both.
-fn around(a: &Match, b: &Match) -> Match {
-    let shared = |(a, b): (Masked, Masked)| {
-        Masked::new(a.family, a.bits, a.mask & b.mask & !(a.bits ^ b.bits))
-    };
-    let src = a.src.zip(b.src).map(shared).filter(|it| it.mask != 0);
-    let [proto, sport, dport, dscp] = std::array::from_fn(|field| {
-        let (a, b) = (a.intervals()[field], b.intervals()[field]);
-        Interval::new(a.first.min(b.first), a.last.max(b.last))
-    });
-    Match { src, proto, sport, dport, dscp, ..Match::ANY }
-}
-
-/// The leading entries, and every switch with no arrival port.
 fn starts(view: View) -> Vec<State> {
-    let own = |(switch, _)| {
+    starts_around(view, &[], Reach::All)
+}
+
+/// For each switch, its leading entries and its own packets.
+fn starts_around(view: View, switches: &[SwitchId], reach: Reach) -> Vec<State> {
+    let own = switches.iter().copied().filter(|&it| view.network.has_switch(it));
+    let mut all: Vec<SwitchId> = match reach {
+        Reach::Own => own.collect(),
+        Reach::Neighbours => own.flat_map(|it| view.far_ends(it)).collect(),
+        Reach::All => view.network.switches().map(|it| it.0).collect(),
+    };
+    all.sort_unstable();
+    all.dedup();
+    let starts = |switch| {
         let entries = view.config(switch).leading_entries().iter().filter_map(|it| it.1.clone());
         entries.map(Some).chain([None]).map(move |arrival| State { switch, arrival })
     };
-    view.network.switches().flat_map(own).collect()
+    all.into_iter().flat_map(starts).collect()
 }
 
 /// With each arrival port, and with none.

@@ -4,12 +4,11 @@
 //! unless that is too complex, and says to which side it errs then.
 
 use std::collections::BTreeMap;
-use std::iter::zip;
 use std::ops::RangeInclusive;
 
 use hopcheck_core::{Causes, Listing};
 use hopcheck_model::{
-    Fault, Key, KeyRange, Kind, Match, Name, Network, Prefix, Scope, Step, SwitchId,
+    Fault, Key, KeyRange, Kind, Match, Name, Prefix, Scope, Step,
 };
 
 use super::{Standing, search};
@@ -19,19 +18,13 @@ use crate::budget::Job;
 use crate::intents::Breaches;
 use crate::sets::{Bdd, MatchExcept, Set};
 use crate::store::{Dest, Plane, Side};
-use crate::walk::{Analysis, Class, State, Walker};
+use crate::walk::{Class, Walker};
 
 /// A set of headers: for each match of the other fields, the destinations that go with it.
 pub type Extent = BTreeMap<MatchExcept, Scope>;
 
 /// A class whose part of an extent takes more matches than this is too complex.
 const MOST_MATCHES: usize = 4096;
-
-/// Headers of which a step may make a switch deliver fewer.
-pub struct Deliveries {
-    pub switch: SwitchId,
-    pub matches: Vec<Match>,
-}
 
 impl Engine {
     /// The classes of a part of the scope in which some header has a root cause that `is_sought`, and
@@ -88,20 +81,6 @@ impl Engine {
         })
     }
 
-    /// Applies a step. For each of `watched`, it returns the headers that were delivered from that
-    /// switch and no longer are, for some arrival port. Those that it was losing anyway count too, since
-    /// they may not come back. So does all of a class that is too complex.
-    pub fn apply_watching(&mut self, step: &Step, watched: &[Deliveries]) -> Vec<Extent> {
-        self.across(step, |plane, walker| {
-            let ended = |Deliveries { switch, matches }: &Deliveries| {
-                extent(plane, walker, matches.iter().copied(), Set::ALL, |walker, class| {
-                    no_longer_delivered(walker, class, *switch)
-                })
-            };
-            watched.iter().map(ended).collect()
-        })
-    }
-
     pub(super) fn auditing<T>(
         &mut self,
         part: &Scope,
@@ -111,25 +90,6 @@ impl Engine {
             Job::Audit.run(plane, walker, work)
         })
     }
-}
-
-/// `None` if the open step adds or removes the switch.
-fn no_longer_delivered(walker: &mut Walker, class: &Class, switch: SwitchId) -> Option<Set> {
-    let views = [Side::Before, Side::After].map(|side| class.plane.view(side));
-    let has_both = |it: &Network| it.has_switch(switch) && it.has_vrf(class.dest.vrf);
-    views.iter().all(|it| has_both(it.network)).then_some(())?;
-    let ports = views[0].network.switch(switch).ports.keys().cloned();
-    let states =
-        Vec::from_iter(ports.map(Some).chain([None]).map(|arrival| State { switch, arrival }));
-    let [before, after] = views.map(|view| {
-        let roots = || states.iter().map(|it| it.vertex(view));
-        let analysis = Analysis::new(walker, view, class, roots());
-        Vec::from_iter(roots().map(|root| analysis.fate(analysis.graph.id(root))))
-    });
-    let own = (before.last()?.lost, after.last()?.delivered);
-    let pairs = zip(before, after).map(|(old, new)| (old.delivered, new.delivered)).chain([own]);
-    let ended = Vec::from_iter(pairs.map(|(old, new)| walker.bdd.minus(old, new)));
-    Some(walker.bdd.union(&ended))
 }
 
 /// Those headers of some matches that are in the `set_of` their class, or in `fallback` if it has none.

@@ -21,9 +21,9 @@ use crate::store::{Dest, Plane};
 use crate::walk::Walker;
 use causes::Standing;
 use classes::Auditor;
-pub use deliveries::Bounded;
+pub use deliveries::{Bounded, Inquiry, Piece};
 pub use excuses::Excuses;
-pub use extents::{Deliveries, Extent};
+pub use extents::Extent;
 
 /// An area with more classes than this that are too complex is listed as a whole.
 const MOST_UNFINISHED: usize = 64;

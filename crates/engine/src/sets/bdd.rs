@@ -117,6 +117,14 @@ impl Bdd {
         (self.step_limit, self.exhausted) = (u64::MAX, false);
     }
 
+    /// Lifts the allowance. Sets from before it was spent stay valid, and all later results are forgotten.
+    pub fn resume(&mut self) {
+        if std::mem::take(&mut self.exhausted) {
+            self.computed.fill([Set::NONE; 3]);
+        }
+        self.step_limit = u64::MAX;
+    }
+
     fn empty_tables(&mut self, slots: usize) {
         self.unique.clear();
         self.unique.resize(slots, 0);

@@ -148,6 +148,25 @@ impl Bdd {
         }
     }
 
+    /// All the headers of each `dst` of which the set has any.
+    pub fn whole_destinations(&mut self, set: Set) -> Set {
+        self.widen(set, &mut foldhash::HashMap::default())
+    }
+
+    fn widen(&mut self, set: Set, known: &mut foldhash::HashMap<Set, Set>) -> Set {
+        let level = self.level(set);
+        if level >= DST.end() {
+            return if set.is_empty() { Set::NONE } else { Set::ALL };
+        } else if let Some(&own) = known.get(&set) {
+            return own;
+        }
+        let (low, high) = self.branches(set, level);
+        let (low, high) = (self.widen(low, known), self.widen(high, known));
+        let own = self.branch(level, low, high);
+        known.insert(set, own);
+        own
+    }
+
     /// The ranges of a prefix, each with the set's other fields for it. `None` if they are more than `most`.
     pub fn by_dst(
         &self,

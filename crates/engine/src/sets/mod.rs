@@ -2,7 +2,9 @@
 
 mod bdd;
 mod except;
+mod fields;
 mod headers;
 
 pub(crate) use bdd::{Bdd, Set};
 pub use except::MatchExcept;
+pub use fields::{FieldSets, Fields};

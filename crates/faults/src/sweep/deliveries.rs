@@ -1,152 +1,154 @@
-//! Has the engine say what the steps since the last sweep ceased to deliver.
+//! Has the engine say which deliveries the steps since the last sweep have ended.
 //!
-//! Rules only nominate destinations, and a replay then asks about each, up to a bound. Past that the
-//! rules are taken at their word, and the sweep says that it is unsure.
+//! A claim of a switch with no filters is a delivery, so most steps need no engine. For the others, rules
+//! only nominate destinations, and a replay asks about those that are not well now.
 //!
-//! | nominated | the question |
-//! |---|---|
-//! | A claim that ended on a switch with filters | Did it deliver anything? |
-//! | A claim that a deny has come to cover | Did that end its delivery? |
-//! | A route that gave way to a deny | Did a loss go on? |
-//! | What needs more than a claim to be delivered, and now has a loss | Which step lost it everywhere? |
-//! | An expected loss on a switch that admits by port | Has the switch ceased to admit it? |
+//! | nominated | is asked about if | at |
+//! |---|---|---|
+//! | A claim that ended on a switch with filters | | That step |
+//! | A claim that its switch may have come to deny | It has a loss, or all of it is denied | That step |
+//! | What is [indirect](Nominations::indirect) | Likewise | Each step that may bear on it |
 //!
-//! A safe step can lose something everywhere too, if only a transit switch's own packets still arrived.
+//! Past the bound, what may have been delivered is taken to have been, and the sweep says that it is unsure.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use hopcheck_engine::{Bounded, Engine};
+use hopcheck_engine::{Bounded, Engine, FieldSets, Fields, Inquiry, Piece};
 use hopcheck_model::{
-    Action, Edit, Filter, Footprint, KeyRange, Kind, Match, Op, Position, Scope, Step, SwitchId,
+    Action, Edit, Fault, Footprint, KeyRange, Kind, Match, Network, Op, Position, Scope, Step,
+    SwitchId,
 };
 
 use super::claims::{Claims, Handling, diverts};
-use super::debts::Debts;
-use super::denials::may_deny;
 use super::headers::fields_of;
-use super::moves::Moves;
+use super::moves::{Moves, Route};
 use super::owing::Occasion;
-use super::ranges::{destinations, difference, intersection, prefixes, union};
+use super::ranges::{RangeMap, destinations, difference, intersection, prefixes, union};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
 use super::{Sweep, stand_in};
+use crate::probes::listed_prefixes;
 
-/// The engine's visits for one sweep's replay, and again for its payments. They take some seconds.
-pub(super) const MOST_VISITS: usize = 1_000_000;
+type BySwitch = BTreeMap<SwitchId, Scope>;
 
 /// What the engine says of one step.
 #[derive(Default)]
 pub(super) struct Said {
-    /// What each switch claimed before it, although none of those packets were delivered.
-    pub idle: BTreeMap<SwitchId, Scope>,
-    /// What each switch delivered until the step had it deny that.
-    pub fenced: BTreeMap<SwitchId, Scope>,
-    /// What each switch delivered only if it came in by a link, and no longer would after an expected loss.
-    pub paused: BTreeMap<SwitchId, Scope>,
-    /// Where a route came to deny, and packets were still lost after that.
-    pub still_lost: Scope,
-    /// What it lost everywhere, beside the claims that it ended.
-    pub lost: Bounded,
+    /// What the switches with filters delivered, of the claims that it ended.
+    pub claimed: BTreeMap<SwitchId, Bounded<1>>,
+    /// The rest, as [`Engine::apply_ending`] has it.
+    pub ended: [Vec<Piece>; 3],
+    /// Where it can't say.
+    pub unknown: Scope,
+    /// The part of that which may well have been delivered.
+    pub doubted: Scope,
+    /// Any switch may have filters.
+    pub has_no_engine: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Answers {
+    pub by_step: BTreeMap<Position, Said>,
+    pub sets: FieldSets,
+    pub is_unsure: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Nominations {
     steps: BTreeMap<Position, Nomination>,
     /// The destinations of the rules that were altered, and rewrite or divert on either side of that.
-    indirect: Vec<KeyRange>,
+    relayed: BTreeMap<SwitchId, Vec<KeyRange>>,
     /// The prefixes of the routes among those.
     rewriting: BTreeSet<KeyRange>,
-    /// The prefixes that each switch has come to deny by a filter for just them.
-    denied: BTreeSet<(SwitchId, KeyRange)>,
-    /// Where each step has brought such a filter that isn't for all destinations.
-    blocking: BTreeMap<Position, Scope>,
+    /// What some switch has come to deny, whatever the other fields.
+    blocked: Vec<KeyRange>,
+    /// A transit switch has come to deny some headers.
+    has_transit_denies: bool,
     /// These may have had filters that they no longer have.
     refiltered: BTreeSet<SwitchId>,
+    /// What any step may have moved, and what the harmful ones may have.
+    touched: Touched,
+    harmed: Touched,
 }
 
 #[derive(Default)]
 struct Nomination {
     /// The claims that ended.
-    ended: BTreeMap<SwitchId, Vec<KeyRange>>,
-    /// Where a switch's filters may have come to deny whole addresses.
-    fencing: BTreeMap<SwitchId, Scope>,
-    /// Where routes came to deny.
-    denying: Scope,
-    /// It may have lost other destinations.
+    ended: BySwitch,
+    /// Where a switch may have come to deny what it claims.
+    denying: BySwitch,
+    /// It is harmful, or alters a rule that rewrites or diverts.
     is_suspect: bool,
-    is_expecting: bool,
 }
 
-/// The destinations that may have been delivered with no claim, or not in spite of one, and have a loss.
 #[derive(Default)]
-struct Failing {
-    all: Scope,
-    /// Those that seem to be delivered whatever happens, since they lie in some other local prefix.
-    shadowed: Scope,
-    /// Those that each switch claims or has claimed, though it may deny its own packets.
-    guarded: BTreeMap<SwitchId, Scope>,
+struct Touched(BTreeSet<KeyRange>);
+
+impl Touched {
+    fn note(&mut self, footprint: &Footprint) {
+        match footprint {
+            _ if self.0.contains(&KeyRange::ALL) => {}
+            Footprint::Routes(all) => self.0.extend(all.iter().map(|it| KeyRange::of(it.0, it.1))),
+            Footprint::Everything => self.0 = [KeyRange::ALL].into(),
+        }
+    }
+
+    fn scope(&self) -> Scope {
+        self.0.iter().copied().collect()
+    }
 }
 
 impl Said {
-    /// For a caller that has no engine to ask, or no visits left.
+    /// For a caller that has no engine to ask.
     pub fn nothing() -> Self {
-        let lost = Bounded { unknown: Scope::everything(), ..Bounded::default() };
-        Self { lost, still_lost: Scope::everything(), ..Self::default() }
+        Self { unknown: Scope::everything(), has_no_engine: true, ..Self::default() }
     }
 
     fn is_empty(&self) -> bool {
-        let Self { idle, fenced, paused, still_lost, lost } = self;
-        idle.is_empty()
-            && fenced.is_empty()
-            && paused.is_empty()
-            && lost.found.is_empty()
-            && [still_lost, &lost.unknown].iter().all(|it| it.ranges().is_empty())
+        self.claimed.is_empty() && self.ended.iter().all(Vec::is_empty) && is_empty(&self.unknown) && is_empty(&self.doubted)
+    }
+
+    pub fn destinations(&self) -> impl Iterator<Item = KeyRange> {
+        self.ended.iter().flatten().map(|it| it.range).chain(self.doubted.ranges().iter().copied())
     }
 }
 
 impl Nominations {
     /// `is_harmful` if the step's verdict may have a black hole or a loop.
     pub fn note(&mut self, occasion: &Occasion, moves: &Moves, is_harmful: bool) {
-        let (&Occasion { step, network, expects, .. }, position) =
-            (occasion, occasion.moment.position);
-        let mut own = Nomination { is_expecting: !expects.is_empty(), ..Nomination::default() };
-        let (known, mut blocked) = (self.indirect.len(), Vec::new());
+        let &Occasion { step, network, .. } = occasion;
+        let [mut ended, mut denying, mut relayed] = <[BTreeMap<_, Vec<_>>; 3]>::default();
         for it in &moves.routes {
-            let sides = [it.before, it.after];
-            if sides.map(|it| it.is_some_and(|it| it.handling == Handling::Claims)) == [true, false]
-            {
-                own.ended.entry(it.switch).or_default().push(it.range);
+            let handling = |route: Option<Route>| route.map(|it| it.handling);
+            let own = match [it.before, it.after].map(handling) {
+                [Some(Handling::Claims), Some(Handling::Unmodelled)] => None,
+                // Its new port may have another ACL.
+                [Some(Handling::Claims), Some(Handling::Claims)] => Some(&mut denying),
+                [Some(Handling::Claims), _] => Some(&mut ended),
+                _ => None,
+            };
+            if let Some(own) = own {
+                own.entry(it.switch).or_default().extend(occasion.beyond_links(it));
             }
-            for route in sides.iter().flatten().filter(|it| it.rewrites) {
-                self.indirect.push(it.range);
+            self.blocked.extend((handling(it.after) == Some(Handling::Denies)).then_some(it.range));
+            for route in [it.before, it.after].iter().flatten().filter(|it| it.rewrites) {
+                relayed.entry(it.switch).or_default().push(it.range);
                 self.rewriting.insert(KeyRange::of(it.range.first.vrf, route.prefix));
             }
         }
-        own.denying =
-            moves.routes.iter().filter(|it| it.comes_to_deny()).map(|it| it.range).collect();
-        let mut fencing = BTreeMap::<_, Vec<Scope>>::new();
         for it in &moves.filters {
-            let whole =
-                it.after.iter().map(|it| &it.0).filter(|it| {
-                    it.action == Action::Deny && fields_of(&it.matching) == Match::ANY
-                });
-            for Filter { matching, .. } in whole.map(Arc::as_ref) {
-                let own = destinations(matching, network);
-                self.denied.extend(own.ranges().iter().map(|&range| (it.switch, range)));
-                blocked.extend(matching.dst.is_some_and(|it| it.mask != 0).then_some(own));
+            for matching in it.may_deny() {
+                let own = destinations(&matching, network);
+                denying.entry(it.switch).or_default().extend(own.ranges());
+                self.has_transit_denies |= network.switch(it.switch).transit;
             }
-            // A deny for some headers leaves the address delivered, unless it takes a permit's place.
-            let lets_less_in = it.before.as_ref().is_some_and(|it| it.0.action != Action::Deny);
-            let wide = may_deny(it).filter(|it| lets_less_in || fields_of(it) == Match::ANY);
-            wide.for_each(|own| {
-                fencing.entry(it.switch).or_default().push(destinations(&own, network))
-            });
-        }
-        self.blocking.extend((!blocked.is_empty()).then(|| (position, union(&blocked))));
-        own.fencing = fencing.into_iter().map(|(switch, all)| (switch, union(&all))).collect();
-        let filters = moves.filters.iter().flat_map(|it| it.before.iter().chain(&it.after));
-        for (filter, _) in filters.filter(|it| diverts(&it.0)) {
-            self.indirect.extend(destinations(&filter.matching, network).ranges());
+            for (filter, _) in it.before.iter().chain(&it.after).filter(|it| diverts(&it.0)) {
+                let own = destinations(&filter.matching, network);
+                relayed.entry(it.switch).or_default().extend(own.ranges());
+            }
+            let denies = it.after.iter().map(|it| &it.0).filter(|it| it.action == Action::Deny);
+            for filter in denies.filter(|it| fields_of(&it.matching) == Match::ANY) {
+                self.blocked.extend(destinations(&filter.matching, network).ranges());
+            }
         }
         let refilters =
             |op: &Op| matches!(op, Op::SetFilter(_) | Op::DeleteFilter { .. } | Op::Clear);
@@ -155,9 +157,18 @@ impl Nominations {
             Edit::RemoveSwitch(id) | Edit::RemoveEdgePort(id, _) => Some(*id),
             _ => None,
         }));
-        own.is_suspect = is_harmful || self.indirect.len() > known;
+        let footprint = step.footprint();
+        self.touched.note(&footprint);
+        if occasion.may_have_lost {
+            self.harmed.note(&footprint);
+        }
+        let is_suspect = is_harmful || !relayed.is_empty();
+        for (switch, own) in relayed {
+            self.relayed.entry(switch).or_default().extend(own);
+        }
+        let own = Nomination { ended: scopes(ended), denying: scopes(denying), is_suspect };
         if !own.is_empty() {
-            self.steps.insert(position, own);
+            self.steps.insert(occasion.moment.position, own);
         }
     }
 
@@ -168,211 +179,291 @@ impl Nominations {
         source: &mut Source<'_, impl Supplier>,
         (now, claims): (&mut Engine, &Claims),
         scope: &Scope,
-    ) -> Result<BTreeMap<Position, Said>, Unsupplied> {
-        let (mut visits, mut all) = (MOST_VISITS, BTreeMap::new());
-        let mut ended = BTreeMap::<_, Vec<KeyRange>>::new();
-        for (switch, ranges) in self.steps.values().flat_map(|it| &it.ended) {
-            ended.entry(*switch).or_default().extend(ranges);
+    ) -> Result<Answers, Unsupplied> {
+        let ended = joined(self.steps.values().flat_map(|it| &it.ended));
+        let relayed = scopes(std::mem::take(&mut self.relayed));
+        let homes = Homes::new(claims, [&ended, &relayed], sweep.most_visits);
+        let relayed = union(relayed.values());
+        let (indirect, guarded) = self.indirect(now, (claims, &ended), &relayed);
+        let indirect = intersection(&indirect, scope);
+
+        // A safe step can only finish what others began.
+        let touched = intersection(&claims.with_sources(&self.touched.scope()), &indirect);
+        let exposed = match self.steps.values().any(|it| it.is_suspect) {
+            true => touched.clone(),
+            false => intersection(&touched, &union([&sweep.debts.losing, &sweep.debts.excused()])),
+        };
+        let failing = with_a_loss(now, &exposed);
+        let mut is_unsure = self.narrow_denials(now, (claims, &ended), sweep, &homes);
+        let blocked = claims.with_sources(&self.blocked.iter().copied().collect());
+        let blocked = difference(&intersection(&blocked, &touched), &failing);
+        let blocked = difference(&blocked, &homes.deliver(now, &blocked).0);
+        let mut silent = Scope::default();
+        if !self.refiltered.is_empty() || claims.may_deny(now) {
+            let others = difference(&touched, &union([&failing, &blocked]));
+            let (delivered, unknown) = homes.deliver(now, &others);
+            is_unsure |= self.has_transit_denies && !is_empty(&unknown);
+            silent = difference(&others, &union([&delivered, &unknown]));
         }
-        let ended = ended.into_iter().map(|(switch, it)| (switch, Scope::from_iter(it))).collect();
-        let failing = self.failing(now, (claims, &ended), &self.exposed(sweep, window, scope));
-        self.block_guarded_claims(now, claims);
-        let silent = self.silent(now, (claims, &ended), &mut visits);
-        let still_lost = with_a_loss(now, &union(self.steps.values().map(|it| &it.denying)));
+
+        let mut watched = union([&failing, &blocked, &silent]);
         self.steps.retain(|_, it| {
-            it.is_suspect &= !failing.all.ranges().is_empty();
+            it.is_suspect &= !is_empty(&watched);
             it.ended.retain(|id, _| {
                 self.refiltered.contains(id) || now.has_filters(*id) || it.is_suspect
             });
-            it.fencing.retain(|id, own| {
-                *own = intersection(own, &silent[id]);
-                !own.ranges().is_empty()
-            });
-            it.denying = intersection(&it.denying, &still_lost);
             !it.is_empty()
         });
-        let has_failing = !failing.all.ranges().is_empty();
-        if self.steps.is_empty() && !has_failing {
-            return Ok(all);
+        if self.steps.is_empty() && is_empty(&watched) {
+            return Ok(Answers { is_unsure, ..Answers::default() });
         }
-        let ended =
-            self.steps.values().flat_map(|it| it.ended.values().flatten()).copied().collect();
-        let fencing = self.steps.values().flat_map(|it| it.fencing.values());
-        let asked = union(fencing.chain([&ended, &failing.all, &still_lost]));
+        let nominated = self.steps.values().flat_map(|it| it.ended.values().chain(it.denying.values()));
+        let asked = union(nominated.chain([&watched]));
         let mut engine = source.unproved_engine(asked.clone(), sweep.debts.swept, window).await?;
-        // Safe steps have visits of their own, or a wave of them could leave none for the others.
-        let (targets, mut spare_visits) = (sweep.targets(), MOST_VISITS);
+        let idle = difference(&silent, &union([&homes.deliver(&mut engine, &silent).0, &relayed]));
+        watched = difference(&watched, &idle);
+
+        let relays = claims.fragile_matches.iter().map(|it| destinations(&it.matching, now.network()));
+        let likely = union(Vec::from_iter(relays).iter().chain([&claims.fragile, &guarded]));
+        let likely = intersection(&likely, &watched);
+        let mut replay = Replay {
+            doubts: Doubts { first: engine.fork(), homes, by_suspects: likely.clone(), by_others: None, likely },
+            engine,
+            watched,
+            inquiry: Inquiry::default(),
+            visits: [sweep.most_visits; 2],
+            is_unsure,
+        };
+        let (mut by_step, targets) = (BTreeMap::new(), sweep.targets());
         for placed in window.steps() {
-            let (position, step) = (placed.position, &*placed.step);
-            let (footprint, is_a_targets) = (step.footprint(), targets.is_written_by(step));
-            let (mut own, visits) = match self.steps.remove(&position) {
-                Some(own) => (own, &mut visits),
-                None => {
-                    let is_expecting = !sweep.own_expects(position, step).is_empty();
-                    (Nomination { is_expecting, ..Nomination::default() }, &mut spare_visits)
-                }
-            };
-            own.is_suspect |= has_failing && (is_a_targets || footprint.touches(&failing.all));
-            if footprint.touches(&asked) || is_a_targets {
-                yield_now().await;
-                let said = own.apply(&mut engine, step, &failing, visits);
-                all.extend((!said.is_empty()).then_some((position, said)));
-            }
-            if self.steps.is_empty() && !has_failing {
+            if self.steps.is_empty() && is_empty(&replay.watched) {
                 break;
             }
-        }
-        Ok(all)
-    }
-
-    /// The part of the scope that a step may have lost everywhere. A safe one can only finish what others began.
-    fn exposed(&self, sweep: &Sweep, window: &Window, scope: &Scope) -> Scope {
-        if self.steps.values().any(|it| it.is_suspect) {
-            return scope.clone();
-        }
-        let Debts { losing, accepted, .. } = &sweep.debts;
-        let begun = union(accepted.iter().map(|it| &it.headers.within).chain([losing]));
-        let (begun, targets) = (intersection(&begun, scope), sweep.targets());
-        let mut touched = Vec::new();
-        for placed in window.steps().take_while(|_| !begun.ranges().is_empty()) {
-            match placed.step.footprint() {
-                Footprint::Routes(routes) if !targets.is_written_by(&placed.step) => touched
-                    .extend(
-                        routes.into_iter().flat_map(|it| begun.within(KeyRange::of(it.0, it.1))),
-                    ),
-                _ => return begun,
+            let (position, step) = (placed.position, &*placed.step);
+            let own = self.steps.remove(&position);
+            if step.footprint().touches(&asked) || targets.is_written_by(step) {
+                yield_now().await;
+                let is_expecting = !sweep.own_expects(position, step).is_empty();
+                let said = replay.apply(step, own, is_expecting);
+                by_step.extend((!said.is_empty()).then_some((position, said)));
             }
         }
-        touched.into_iter().collect()
+        Ok(Answers { by_step, sets: replay.inquiry.sets, is_unsure: replay.is_unsure })
     }
 
-    /// A switch that denies its own packets can be fenced off by any other's deny too.
-    fn block_guarded_claims(&mut self, now: &Engine, claims: &Claims) {
-        if self.blocking.is_empty() {
-            return;
-        }
-        let guards = claims.by_switch.iter().filter(|it| now.network().has_switch(*it.0));
-        for (&switch, claimed) in guards.filter(|it| now.admits_by_port(*it.0)) {
-            for (position, blocked) in &self.blocking {
-                let own = intersection(blocked, claimed);
-                if !own.ranges().is_empty() {
-                    let step = self.steps.entry(*position).or_default();
-                    let fencing = step.fencing.entry(switch).or_default();
-                    *fencing = union([&*fencing, &own]);
-                }
-            }
-        }
-    }
-
-    /// Of the destinations that each switch may have fenced off, the claims that are idle or have `ended`,
-    /// and the rewritten prefixes that it denies by name.
-    fn silent(
-        &self,
+    /// Leaves of the denials those that may matter. Says whether that was too much to work out.
+    fn narrow_denials(
+        &mut self,
         now: &mut Engine,
-        (claims, ended): (&Claims, &BTreeMap<SwitchId, Scope>),
-        visits: &mut usize,
-    ) -> BTreeMap<SwitchId, Scope> {
-        let mut fencing = BTreeMap::<_, Vec<&Scope>>::new();
-        for (switch, own) in self.steps.values().flat_map(|it| &it.fencing) {
-            fencing.entry(*switch).or_default().push(own);
+        (claims, ended): (&Claims, &BySwitch),
+        sweep: &Sweep,
+        homes: &Homes,
+    ) -> bool {
+        let mut all = joined(self.steps.values().flat_map(|it| &it.denying));
+        all.retain(|&id, own| {
+            *own = intersection(own, &union(claims.by_switch.get(&id).into_iter().chain(ended.get(&id))));
+            self.refiltered.contains(&id) || now.has_filters(id)
+        });
+        let plain = claims.by_switch.iter().filter(|it| !now.has_filters(*it.0)).map(|it| it.1);
+        let mut whole = union(all.values());
+        if !is_empty(&whole) {
+            whole = difference(&whole, &difference(&union(plain), &claims.declared()));
         }
-        let mut relayed = BTreeMap::<_, Vec<KeyRange>>::new();
-        for &(switch, range) in &self.denied {
-            if claims.rewriting.contains(&range) || self.rewriting.contains(&range) {
-                relayed.entry(switch).or_default().extend(now.scope().within(range));
-            }
+        let (delivered, unknown) = homes.deliver(now, &whole);
+        let unknown = difference(&unknown, &self.blocked.iter().copied().collect());
+        let losing = intersection(&delivered, &union([&sweep.debts.losing, &self.harmed.scope()]));
+        let well = union([&difference(&delivered, &with_a_loss(now, &losing)), &unknown]);
+        let ill = difference(&whole, &well);
+        all.values_mut().for_each(|it| *it = intersection(it, &ill));
+        for Nomination { denying, .. } in self.steps.values_mut() {
+            denying.retain(|id, own| {
+                *own = all.get(id).map(|it| intersection(own, it)).unwrap_or_default();
+                !is_empty(own)
+            });
         }
-        let silent = |(switch, all): (SwitchId, Vec<&Scope>)| {
-            let claimed = claims.by_switch.get(&switch).filter(|_| now.has_filters(switch));
-            let mut idle = claimed.map(|it| intersection(it, &union(all))).unwrap_or_default();
-            idle = union(relayed.remove(&switch).map(Scope::from_iter).iter().chain([&idle]));
-            if !idle.ranges().is_empty() && now.network().has_switch(switch) {
-                let used = now.delivered_by(switch, (Match::ANY, &idle), visits).found;
-                idle = difference(&idle, &union(used.values()));
-            }
-            (switch, union(ended.get(&switch).into_iter().chain([&idle])))
-        };
-        fencing.into_iter().map(silent).collect()
+        !is_empty(&unknown)
     }
 
-    fn failing(
+    /// The destinations whose delivery any switch on their way can end: what is rewritten or diverted, and
+    /// the claims of a switch that may deny its own packets. Then just those claims.
+    fn indirect(
         &self,
         now: &Engine,
-        (claims, ended): (&Claims, &BTreeMap<SwitchId, Scope>),
-        scope: &Scope,
-    ) -> Failing {
-        if scope.ranges().is_empty() {
-            return Failing::default();
-        }
-        let indirect = self.indirect.iter().copied().collect();
-        let diverted = claims.diverting.iter().map(|it| destinations(it, now.network()));
-        let diverted = union(&Vec::from_iter(diverted));
-        let rewritten = union([&claims.rewritten, &indirect]);
+        (claims, ended): (&Claims, &BySwitch),
+        relayed: &Scope,
+    ) -> (Scope, Scope) {
+        let rewritten = union([&claims.rewritten, relayed]);
         let plain = difference(&union(claims.by_switch.values()), &claims.diverted);
-        let mut all = vec![difference(&union([&diverted, &rewritten]), &plain)];
-        let mut shadowed = Vec::from_iter(
-            (claims.rewriting.iter().chain(&self.rewriting).flat_map(|&it| prefixes(it)))
-                .filter(|&(vrf, dst)| {
-                    claims.local.overlapping(vrf, dst).any(|it| it.dst.covers(dst))
-                })
-                .map(|(vrf, dst)| KeyRange::of(vrf, dst)),
-        );
-        let mut guarded = BTreeMap::<_, Scope>::new();
+        let mut all = vec![difference(&union([&claims.diverting, &rewritten]), &plain)];
+        // These only seem to be claimed, since they lie in some local prefix.
+        let rewriting = claims.relays.keys().chain(&self.rewriting).flat_map(|&it| prefixes(it));
+        let is_covered =
+            |&(vrf, dst): &_| claims.local.overlapping(vrf, dst).any(|it| it.dst.covers(dst));
+        all.push(rewriting.filter(is_covered).map(|(vrf, dst)| KeyRange::of(vrf, dst)).collect());
+        let mut guarded = Vec::new();
         let standing = claims.by_switch.iter().map(|it| (it, false));
         let former = ended.iter().map(|it| (it, self.refiltered.contains(it.0)));
         for ((&switch, claimed), is_refiltered) in standing.chain(former) {
-            if claimed.ranges().is_empty() || !(is_refiltered || now.has_filters(switch)) {
+            if is_empty(claimed) || !(is_refiltered || now.has_filters(switch)) {
                 continue;
             }
             // A claim that a deny makes idle may lie under a rewrite.
             all.push(intersection(claimed, &rewritten));
-            // If its own packets aren't let in, any switch on the way can end its delivery.
             let needy = match is_refiltered || now.admits_by_port(switch) {
-                true => {
-                    let own = guarded.entry(switch).or_default();
-                    *own = union([&*own, claimed]);
-                    claimed.clone()
-                }
+                true => claimed.clone(),
                 false => intersection(claimed, &claims.diverted),
             };
-            let mut own = Vec::new();
             for (vrf, dst) in needy.ranges().iter().copied().flat_map(prefixes) {
-                let around =
-                    || claims.local.declarations(vrf, dst).filter(|it| it.1.dst.covers(dst));
-                if around().next().is_some() && around().all(|it| it.0 != switch) {
-                    shadowed.push(KeyRange::of(vrf, dst));
-                } else if !around().any(|it| it.0 == switch && it.1.is_link) {
-                    own.push(KeyRange::of(vrf, dst));
-                }
+                let mut own = claims.local.declarations(vrf, dst).filter(|it| it.0 == switch);
+                let is_a_links = own.any(|it| it.1.is_link && it.1.dst.covers(dst));
+                guarded.extend((!is_a_links).then(|| KeyRange::of(vrf, dst)));
             }
-            all.push(own.into_iter().collect());
         }
-        let shadowed = Scope::from_iter(shadowed);
-        let all = with_a_loss(now, &intersection(&union(all.iter().chain([&shadowed])), scope));
-        guarded.values_mut().for_each(|it| *it = intersection(it, &all));
-        guarded.retain(|_, it| !it.ranges().is_empty());
-        Failing { shadowed: intersection(&shadowed, &all), all, guarded }
+        let guarded = Scope::from_iter(guarded);
+        (union(all.iter().chain([&guarded])), guarded)
     }
 }
 
-/// What a switch would deliver of a part of the scope, but only if it came in by a link.
-pub(super) fn admitted(
-    engine: &mut Engine,
-    switch: SwitchId,
-    part: &Scope,
-    visits: &mut usize,
-) -> Scope {
-    if part.ranges().is_empty()
-        || !(engine.network().has_switch(switch) && engine.admits_by_port(switch))
-    {
-        return Scope::default();
+impl Nomination {
+    fn is_empty(&self) -> bool {
+        !self.is_suspect && self.ended.is_empty() && self.denying.is_empty()
     }
-    union(engine.admitted_by(switch, part, visits).found.values())
+}
+
+/// The switches that claim or relay each destination, or have since the last sweep.
+struct Homes<'a> {
+    claims: &'a Claims,
+    others: BySwitch,
+    most_visits: usize,
+}
+
+impl<'a> Homes<'a> {
+    fn new(claims: &'a Claims, former: [&BySwitch; 2], most_visits: usize) -> Self {
+        let others = joined(former.into_iter().flatten().chain(&claims.relayed));
+        Self { claims, others, most_visits }
+    }
+
+    /// The destinations in a part of the scope for which one of them surely delivers some header, though
+    /// not as a local prefix around another's. Then those that there was no time for.
+    fn deliver(&self, engine: &mut Engine, part: &Scope) -> (Scope, Scope) {
+        let mut inquiry = Inquiry { visits: self.most_visits / 4, ..Inquiry::default() };
+        let (mut left, mut unknown) = (RangeMap::default(), Vec::<KeyRange>::new());
+        part.ranges().iter().for_each(|&it| left.insert(it, ()));
+        for (&switch, own) in self.claims.by_switch.iter().chain(&self.others) {
+            let own = Scope::from_iter(own.ranges().iter().flat_map(|&it| left.within(it)).map(|it| it.0));
+            let own = difference(&own, &self.claims.links_of(switch, &own));
+            if is_empty(&own) || !engine.network().has_switch(switch) {
+                continue;
+            } else if inquiry.visits == 0 {
+                unknown.extend(own.ranges());
+                continue;
+            }
+            let answer = engine.delivered_near(switch, &own, &mut inquiry);
+            answer.found[0].iter().for_each(|it| left.remove(it.range));
+            unknown.extend(answer.unknown.ranges());
+        }
+        let left = Scope::from_iter(left.iter().map(|it| it.0));
+        (difference(part, &left), intersection(&unknown.into_iter().collect(), &left))
+    }
+}
+
+struct Replay<'a> {
+    engine: Engine,
+    /// The indirect destinations that are asked about.
+    watched: Scope,
+    inquiry: Inquiry,
+    /// Safe steps have the second, or a wave of them could leave none for the others.
+    visits: [usize; 2],
+    doubts: Doubts<'a>,
+    is_unsure: bool,
+}
+
+/// Says what to owe where the engine can't.
+struct Doubts<'a> {
+    /// It has the tables of the last sweep.
+    first: Engine,
+    homes: Homes<'a>,
+    /// The watched destinations that a translation, a tunnel or a claim names. A leak is far wider than what it delivers.
+    likely: Scope,
+    /// Those of them that a suspect step may yet be blamed for.
+    by_suspects: Scope,
+    /// The same for a safe step. They were delivered at the last sweep.
+    by_others: Option<Scope>,
+}
+
+impl Replay<'_> {
+    fn apply(&mut self, step: &Step, own: Option<Nomination>, is_expecting: bool) -> Said {
+        let Self { engine, watched, inquiry, visits, doubts, is_unsure } = self;
+        let (class, own) = (usize::from(own.is_none() && !is_expecting), own.unwrap_or_default());
+        let (mut said, mut wholly) = (Said::default(), Vec::<KeyRange>::new());
+        inquiry.visits = visits[class];
+        for (switch, claimed) in own.ended {
+            if !engine.has_filters(switch) {
+                wholly.extend(claimed.ranges());
+                continue;
+            }
+            let delivered = engine.delivered_by(switch, &claimed, inquiry);
+            wholly.extend(delivered.found[0].iter().filter(|it| it.fields == Fields::ALL).map(|it| it.range));
+            said.claimed.insert(switch, delivered);
+        }
+        let denying = union(own.denying.values());
+        let near = match step.footprint() {
+            Footprint::Routes(all) => {
+                all.iter().flat_map(|it| watched.within(KeyRange::of(it.0, it.1))).collect()
+            }
+            Footprint::Everything => watched.clone(),
+        };
+        let part = difference(&union([&near, &denying]), &wholly.into_iter().collect());
+        if is_empty(&part) || inquiry.visits == 0 {
+            engine.apply(step);
+            said.unknown = part;
+        } else {
+            Bounded { found: said.ended, unknown: said.unknown } = engine.apply_ending(step, &part, inquiry);
+            doubts.handle_answer(&said);
+        }
+        visits[class] = inquiry.visits;
+        if !is_empty(&said.unknown) {
+            let doubted = doubts.take(&said.unknown, class, is_expecting);
+            said.doubted = union([&doubted, &intersection(&denying, &said.unknown)]);
+        }
+        *is_unsure |= said.claimed.values().map(|it| &it.unknown).chain([&said.unknown]).any(|it| !is_empty(it));
+        // Only a suspect's rules and verdict can say more, and a wave must leave nothing behind.
+        if !own.is_suspect {
+            said.unknown = Scope::default();
+        }
+        said
+    }
+}
+
+impl Doubts<'_> {
+    /// What has been delivered can be lost again.
+    fn handle_answer(&mut self, said: &Said) {
+        let own = intersection(&self.likely, &said.destinations().collect());
+        if !is_empty(&difference(&own, &self.by_suspects)) {
+            self.by_suspects = union([&self.by_suspects, &own]);
+        }
+    }
+
+    fn take(&mut self, unknown: &Scope, class: usize, is_expecting: bool) -> Scope {
+        let Self { first, homes, likely, by_suspects, by_others } = self;
+        let by_others = by_others.get_or_insert_with(|| {
+            let (delivered, unknown) = homes.deliver(first, likely);
+            union([&delivered, &unknown])
+        });
+        let doubted = intersection(unknown, [&*by_suspects, &*by_others][class]);
+        if !is_empty(&doubted) {
+            *by_others = difference(by_others, &doubted);
+            if !is_expecting {
+                *by_suspects = difference(by_suspects, &doubted);
+            }
+        }
+        doubted
+    }
 }
 
 /// The classes in a part of the scope that have a black hole or a loop, if all of it is wanted.
-fn with_a_loss(engine: &Engine, part: &Scope) -> Scope {
-    if part.ranges().is_empty() {
+pub(super) fn with_a_loss(engine: &Engine, part: &Scope) -> Scope {
+    if is_empty(part) {
         return Scope::default();
     }
     let mut wanting = engine.fork();
@@ -380,104 +471,30 @@ fn with_a_loss(engine: &Engine, part: &Scope) -> Scope {
     wanting.classes_with(part, |kind, _| matches!(kind, Kind::BlackHole | Kind::Loop))
 }
 
-impl Nomination {
-    fn is_empty(&self) -> bool {
-        !self.is_suspect
-            && self.ended.is_empty()
-            && self.fencing.is_empty()
-            && self.denying.ranges().is_empty()
+/// Holds every destination for which one of the faults is a black hole or a loop.
+pub(super) fn losing<'a>(faults: impl Iterator<Item = &'a Fault>, network: &Network) -> Scope {
+    let mut listed = BTreeSet::new();
+    for fault in faults.filter(|it| matches!(it.witness.kind, Kind::BlackHole | Kind::Loop)) {
+        if fault.prefixes.is_some() {
+            return Scope::everything();
+        }
+        listed.extend(listed_prefixes(&fault.witness));
     }
-
-    fn apply(
-        self,
-        engine: &mut Engine,
-        step: &Step,
-        failing: &Failing,
-        visits: &mut usize,
-    ) -> Said {
-        let is_asked = self.is_suspect || !self.fencing.is_empty();
-        if *visits == 0 && (is_asked || self.ended.keys().any(|&it| engine.has_filters(it))) {
-            engine.apply(step);
-            return Said::nothing();
-        }
-        let (mut said, mut delivered, mut unknown) = (Said::default(), Vec::new(), Vec::new());
-        let (before, mut gone) = (self.is_expecting.then(|| engine.fork()), BTreeMap::new());
-        let mut used_by = |engine: &mut Engine, switch, claimed: &Scope, visits: &mut usize| {
-            let own = engine.delivered_by(switch, (Match::ANY, claimed), visits);
-            let used = union(own.found.values().chain([&own.unknown]));
-            unknown.push(own.unknown);
-            used
-        };
-        for (switch, ranges) in self.ended {
-            let claimed = Scope::from_iter(ranges);
-            let used = match engine.has_filters(switch) {
-                true => used_by(engine, switch, &claimed, visits),
-                false => claimed.clone(),
-            };
-            said.idle.extend((used != claimed).then(|| (switch, difference(&claimed, &used))));
-            gone.insert(switch, used.clone());
-            delivered.push(used);
-        }
-        let delivered = union(&delivered);
-        let fencing = self.fencing.iter().map(|(&switch, own)| {
-            (switch, used_by(engine, switch, &difference(own, &delivered), visits))
-        });
-        let fencing = Vec::from_iter(fencing);
-        match self.is_suspect {
-            true => said.lost = failing.lost_by(engine, step, &delivered, visits),
-            false => engine.apply(step),
-        }
-        let lost = union(said.lost.found.values());
-        for (switch, before) in fencing {
-            let denied =
-                difference(&before, &union([&used_by(engine, switch, &before, visits), &lost]));
-            said.fenced.extend((!denied.ranges().is_empty()).then_some((switch, denied)));
-        }
-        if let Some(mut before) = before {
-            for (&switch, guarded) in &failing.guarded {
-                let own = gone.entry(switch).or_default();
-                *own = union([&*own, &intersection(guarded, &lost)]);
-            }
-            for (switch, gone) in gone {
-                let open = admitted(&mut before, switch, &gone, visits);
-                let closed = difference(&open, &admitted(engine, switch, &open, visits));
-                said.paused.extend((!closed.ranges().is_empty()).then_some((switch, closed)));
-            }
-        }
-        said.still_lost = with_a_loss(engine, &self.denying);
-        said.lost.unknown = union(unknown.iter().chain([&said.lost.unknown]));
-        said
-    }
+    // A list names no VRFs.
+    network.vrfs().flat_map(|(vrf, _)| listed.iter().map(move |&dst| KeyRange::of(vrf, dst))).collect()
 }
 
-impl Failing {
-    /// Applies a step, and returns what it loses everywhere beside the claims that it has `ended`.
-    fn lost_by(
-        &self,
-        engine: &mut Engine,
-        step: &Step,
-        ended: &Scope,
-        visits: &mut usize,
-    ) -> Bounded {
-        let [part, shadowed] = [&self.all, &self.shadowed].map(|it| difference(it, ended));
-        let is_shadowed = !shadowed.ranges().is_empty() && step.footprint().touches(&shadowed);
-        let before = is_shadowed.then(|| engine.delivered_beyond_local(&shadowed, visits));
-        if part.ranges().is_empty() {
-            engine.apply(step);
-            return Bounded::default();
-        }
-        let mut lost = engine.apply_losing(step, &part, visits);
-        if let Some(before) = before {
-            let after = engine.delivered_beyond_local(&union(before.found.values()), visits);
-            let left = union(after.found.values().chain([&after.unknown]));
-            for (fields, within) in before.found {
-                let own = lost.found.entry(fields).or_default();
-                *own = union([&*own, &difference(&within, &left)]);
-            }
-            lost.found.retain(|_, it| !it.ranges().is_empty());
-            lost.unknown = union([&lost.unknown, &before.unknown, &after.unknown]);
-            lost.classes.extend(before.classes);
-        }
-        lost
-    }
+fn is_empty(scope: &Scope) -> bool {
+    scope.ranges().is_empty()
+}
+
+fn scopes(all: BTreeMap<SwitchId, Vec<KeyRange>>) -> BySwitch {
+    let all = all.into_iter().filter(|it| !it.1.is_empty());
+    all.map(|(switch, own)| (switch, own.into_iter().collect())).collect()
+}
+
+fn joined<'a>(all: impl Iterator<Item = (&'a SwitchId, &'a Scope)>) -> BySwitch {
+    let mut ranges = BTreeMap::<_, Vec<KeyRange>>::new();
+    all.for_each(|(&switch, own)| ranges.entry(switch).or_default().extend(own.ranges()));
+    scopes(ranges)
 }
