@@ -52,6 +52,10 @@ impl FieldSets {
         self.split(set, less).1
     }
 
+    pub fn union(&mut self, a: Fields, b: Fields) -> Fields {
+        self.bounded(|bdd| Some(bdd.or(a.0, b.0))).map_or(Fields::ALL, Fields)
+    }
+
     /// Matches that may overlap, and make up the set. `None` if that takes more than `most`.
     pub fn matches(&mut self, set: Fields, family: Family, most: usize) -> Option<Vec<MatchExcept>> {
         match set {

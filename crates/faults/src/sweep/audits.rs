@@ -41,7 +41,7 @@ pub(super) struct Agenda<'a> {
     pub scope: &'a Scope,
     pub claims: &'a Claims,
     pub owed: &'a [Owed],
-    /// Headers that did work, and that their own switch now denies.
+    /// Headers that did work, and whose losses are listed by root cause all the same.
     pub fenced: &'a [Headers],
     pub gains: &'a [Gain],
     /// What each harmful step moved, oldest first.
@@ -63,7 +63,7 @@ pub(super) struct Findings {
     pub watched: Vec<Vec<Fault>>,
     pub grown: Vec<Fault>,
     pub too_complex: BTreeSet<String>,
-    /// The indices of the debts whose packets are all delivered or denied, after all.
+    /// The indices of the routes that are owed, and that no packet lacks after all.
     pub harmless: BTreeSet<usize>,
     /// The root causes that count for some header, excused or not.
     pub counted: BTreeSet<String>,
@@ -96,7 +96,7 @@ impl Auditor<'_> {
     fn run(mut self) -> Findings {
         let Agenda { scope, claims, owed, .. } = *self.agenda;
         let (mut deliveries, mut routes) = (BTreeMap::<_, Vec<usize>>::new(), Vec::new());
-        for (index, it) in owed.iter().enumerate().filter(|it| it.1.retired_by.is_empty()) {
+        for (index, it) in owed.iter().enumerate().filter(|it| it.1.is_due()) {
             match it.demand {
                 Demand::Delivery(_) => {
                     deliveries.entry(step_of(&it.since)).or_default().push(index)
@@ -113,7 +113,7 @@ impl Auditor<'_> {
         let plain =
             Vec::from_iter(deliveries.values().map(|it| self.list(&scope_of(it)).unexcused));
         let fragile = Headers::new(Match::ANY, claims.fragile.clone());
-        let wanted = deliveries.values().flatten().flat_map(|&it| matches_of(&owed[it]));
+        let wanted = deliveries.values().flatten().flat_map(|&it| owed[it].headers().matches_in(scope));
         let wanted = wanted.chain(fragile.matches_in(scope)).chain(claims.fragile_matches.clone());
         let wanted = Vec::from_iter(wanted);
         if !wanted.is_empty() {
@@ -121,10 +121,6 @@ impl Auditor<'_> {
         }
         for (debts, plain) in deliveries.values().zip(plain) {
             let listing = self.list(&scope_of(debts));
-            let is_harmful = |it: &Fault| matches!(it.witness.kind, Kind::BlackHole | Kind::Loop);
-            if listing.is_complete && !listing.all.iter().any(is_harmful) {
-                self.findings.harmless.extend(debts);
-            }
             self.report(debts, &plain, listing.unexcused);
         }
         self.list_fragile(&rest, &mut causes);
@@ -300,7 +296,8 @@ impl Auditor<'_> {
     fn list_lost_routes(&mut self, debts: &[usize]) {
         let owed = self.agenda.owed;
         if !debts.is_empty() {
-            stand_in::want(self.engine, debts.iter().flat_map(|&it| matches_of(&owed[it])));
+            let all = debts.iter().flat_map(|&it| owed[it].headers().matches_in(self.agenda.scope));
+            stand_in::want(self.engine, all);
         }
         for &index in debts {
             let is_its_own =
@@ -356,15 +353,6 @@ pub(super) fn reach_of(header: &Header, witness: &Violation) -> Scope {
 
 pub(super) fn last_switch(fault: &Fault) -> Option<&Name> {
     Some(&fault.witness.paths.last()?.hops.last()?.switch)
-}
-
-/// What the stand-in has to deliver for a debt.
-fn matches_of(owed: &Owed) -> impl Iterator<Item = MatchExcept> {
-    let fields = if let Demand::Delivery(fields) = owed.demand { fields } else { Match::ANY };
-    owed.parts
-        .iter()
-        .filter_map(move |it| fields.and(&Match::route(it.vrf, it.dst)))
-        .map(MatchExcept::from)
 }
 
 /// Keeps each acceptance as far as it still has something to excuse. A rule that drops packets is

@@ -10,11 +10,11 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use hopcheck_engine::{MatchExcept, RuleReader};
 use hopcheck_model::{
-    Action, Filter, Hook, Key, KeyRange, Local, LocalPrefixes, Match, Name, Network, Op, Port,
-    PortSet, Prefix, Scope, Stage, SwitchId, Tables, Unmodelled, VrfId,
+    Action, Filter, Hook, KeyRange, Local, LocalPrefixes, Match, Name, Network, Op, Port,
+    PortSet, Prefix, Scope, Stage, SwitchId, Tables, Target, Unmodelled, VrfId,
 };
 
-use super::ranges::{LongestMatch, destinations, intersection, outside, prefixes};
+use super::ranges::{LongestMatch, destinations, intersection, outside, prefixes, union};
 
 /// What a rule does with packets, as far as its own switch can tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -144,19 +144,40 @@ pub(super) struct Claims {
     pub unmodelled: BTreeMap<SwitchId, Scope>,
     /// The destinations of all rules that rewrite.
     pub rewritten: Scope,
-    /// The same for each rule by itself.
-    pub rewriting: BTreeSet<KeyRange>,
+    /// The same for each rule by itself, with where it sends them.
+    pub relays: BTreeMap<KeyRange, Vec<Target>>,
+    /// Those destinations, each under one switch that has such a rule.
+    pub relayed: BTreeMap<SwitchId, Scope>,
     /// What routes and filters leak, each with the VRF that it goes to.
     pub leaks: BTreeSet<(KeyRange, VrfId)>,
-    /// The matches of all filters that divert.
-    pub diverting: BTreeSet<Match>,
-    /// Where the destinations of any of these rules begin, and the keys after their ends.
-    pub cuts: BTreeSet<Key>,
+    /// The destinations of all filters that divert.
+    pub diverting: Scope,
     pub local: LocalPrefixes,
-    down: BTreeSet<(SwitchId, Name)>,
+    pub down: BTreeSet<(SwitchId, Name)>,
 }
 
 impl Claims {
+    /// A scope, and the destinations that rewrites may send into it.
+    pub fn with_sources(&self, scope: &Scope, network: &Network) -> Scope {
+        let (mut all, mut left) = (scope.clone(), Vec::from_iter(&self.relays));
+        loop {
+            let is_met = |it: &Target| it.vrfs(network.vrf_slots()).any(|vrf| all.touches(vrf, it.dst));
+            let sources = Scope::from_iter(left.extract_if(.., |it| it.1.iter().any(is_met)).map(|it| *it.0));
+            if sources.ranges().is_empty() {
+                return all;
+            }
+            all = union([&all, &sources]);
+        }
+    }
+
+    /// The part of a scope that a switch declares as a link's.
+    pub fn links_of(&self, switch: SwitchId, scope: &Scope) -> Scope {
+        let all = scope.ranges().iter().copied().flat_map(prefixes);
+        let all = all.flat_map(|(vrf, dst)| self.local.declarations(vrf, dst));
+        let own = all.filter(|it| it.0 == switch && it.1.is_link);
+        own.flat_map(|it| scope.within(KeyRange::of(it.1.vrf, it.1.dst))).collect()
+    }
+
     /// Whether a port has a link, and both its ends are up.
     pub fn is_live(&self, (switch, port): &(Name, Name), network: &Network) -> bool {
         let Some(switch) = network.switch_id(switch) else { return false };
@@ -174,7 +195,7 @@ pub(super) struct ClaimsReader {
     network: Arc<Network>,
     scope: Scope,
     local: LocalPrefixes,
-    rewritten: BTreeSet<KeyRange>,
+    relays: BTreeMap<KeyRange, (SwitchId, Vec<Target>)>,
     switches: HashMap<SwitchId, Reading>,
 }
 
@@ -207,19 +228,23 @@ impl RuleReader for ClaimsReader {
 
 impl ClaimsReader {
     pub fn new(network: Arc<Network>, scope: Scope) -> Self {
-        let (rewritten, switches) = Default::default();
+        let (relays, switches) = Default::default();
         let local = LocalPrefixes::new(network.clone());
-        Self { network, scope, local, rewritten, switches }
+        Self { network, scope, local, relays, switches }
     }
 
     pub fn push(&mut self, id: SwitchId, op: &Op) {
         let Reading { tables, longest, parts } = self.switches.entry(id).or_default();
+        let mut note = |range: KeyRange| {
+            let targets = || op.targets().into_iter().map(|it| it.0).collect();
+            self.relays.entry(range).or_insert_with(|| (id, targets()));
+        };
         match op {
             _ if op.rewrite().is_none() => {}
             Op::SetFilter(it) => {
-                self.rewritten.extend(destinations(&it.matching, &self.network).ranges())
+                destinations(&it.matching, &self.network).ranges().iter().copied().for_each(note)
             }
-            _ => self.rewritten.extend(op.route().map(|(vrf, dst)| KeyRange::of(vrf, dst))),
+            _ => op.route().into_iter().for_each(|(vrf, dst)| note(KeyRange::of(vrf, dst))),
         }
         match op {
             Op::SetRoute { vrf, dst, action } => {
@@ -234,9 +259,10 @@ impl ClaimsReader {
     }
 
     pub fn finish(self) -> Claims {
-        let ClaimsReader { network, scope, local, rewritten, switches } = self;
+        let ClaimsReader { network, scope, local, relays, switches } = self;
         let (mut claims, [mut fragile, mut all_diverted, mut all_denied]) =
             (Claims::default(), <[Vec<KeyRange>; 3]>::default());
+        let mut diverting = BTreeSet::new();
         for (id, Reading { tables, longest, mut parts }) in switches {
             longest.finish(|part, it| parts.add(part, it));
             let Parts { claimed, relayed, unmodelled, denied, leaked } = parts;
@@ -246,7 +272,7 @@ impl ClaimsReader {
             claims.unmodelled.insert(id, unmodelled.into_iter().collect());
             let view = View { network: &network, id, tables: &tables };
             let filters = tables.filters.values();
-            claims.diverting.extend(filters.clone().map(|it| it.matching));
+            diverting.extend(filters.clone().map(|it| it.matching));
             for filter in filters.clone() {
                 let Some(Handling::Leaks(vrf)) = view.filter(filter) else { continue };
                 let own = destinations(&filter.matching, &network);
@@ -271,14 +297,17 @@ impl ClaimsReader {
         }
         claims.fragile_matches.sort_unstable();
         claims.fragile_matches.dedup();
-        let diverted = claims.diverting.iter().map(|it| destinations(it, &network));
-        let ranges = diverted.flat_map(|it| it.ranges().to_vec()).chain(rewritten.iter().copied());
-        claims.cuts = ranges.flat_map(|it| [Some(it.first), it.last.next()]).flatten().collect();
+        claims.diverting = union(&Vec::from_iter(diverting.iter().map(|it| destinations(it, &network))));
+        claims.rewritten = intersection(&relays.keys().copied().collect(), &scope);
+        let mut relayed = BTreeMap::<_, Vec<_>>::new();
+        for (range, (switch, targets)) in relays {
+            relayed.entry(switch).or_default().extend(scope.within(range));
+            claims.relays.insert(range, targets);
+        }
+        claims.relayed = relayed.into_iter().map(|(it, all)| (it, all.into_iter().collect())).collect();
         let fragile = intersection(&fragile.into_iter().collect(), &scope);
-        let (rewriting, rewritten) =
-            (rewritten.clone(), intersection(&rewritten.into_iter().collect(), &scope));
         let [diverted, denied] = [all_diverted, all_denied].map(Scope::from_iter);
-        Claims { fragile, diverted, denied, rewritten, rewriting, local, ..claims }
+        Claims { fragile, diverted, denied, local, ..claims }
     }
 }
 

@@ -42,7 +42,8 @@ pub struct Debts {
     /// Holds every destination that has a loss which counts, and isn't accepted.
     #[serde(with = "as_prefixes")]
     pub(super) losing: Scope,
-    /// What its own switch may have come to deny after it was lost on the way.
+    /// Only 0.8.0 and 0.7.0 stored these: what its own switch came to deny after it was lost on the way.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub(super) denied: Vec<Headers>,
 
     pub(super) accepted: Vec<Accepted>,

@@ -188,18 +188,19 @@ impl Nominations {
         let indirect = intersection(&indirect, scope);
 
         // A safe step can only finish what others began.
-        let touched = intersection(&claims.with_sources(&self.touched.scope()), &indirect);
+        let touched = intersection(&claims.with_sources(&self.touched.scope(), now.network()), &indirect);
         let exposed = match self.steps.values().any(|it| it.is_suspect) {
             true => touched.clone(),
-            false => intersection(&touched, &union([&sweep.debts.losing, &sweep.debts.excused()])),
+            false => intersection(&touched, &union(sweep.debts.accepted.iter().map(|it| &it.headers.within).chain([&sweep.debts.losing]))),
         };
         let failing = with_a_loss(now, &exposed);
         let mut is_unsure = self.narrow_denials(now, (claims, &ended), sweep, &homes);
-        let blocked = claims.with_sources(&self.blocked.iter().copied().collect());
+        let blocked = claims.with_sources(&self.blocked.iter().copied().collect(), now.network());
         let blocked = difference(&intersection(&blocked, &touched), &failing);
         let blocked = difference(&blocked, &homes.deliver(now, &blocked).0);
         let mut silent = Scope::default();
-        if !self.refiltered.is_empty() || claims.may_deny(now) {
+        let has_filters = now.network().switches().any(|it| now.has_filters(it.0));
+        if has_filters || !self.refiltered.is_empty() || !is_empty(&claims.denied) {
             let others = difference(&touched, &union([&failing, &blocked]));
             let (delivered, unknown) = homes.deliver(now, &others);
             is_unsure |= self.has_transit_denies && !is_empty(&unknown);
@@ -264,11 +265,7 @@ impl Nominations {
             *own = intersection(own, &union(claims.by_switch.get(&id).into_iter().chain(ended.get(&id))));
             self.refiltered.contains(&id) || now.has_filters(id)
         });
-        let plain = claims.by_switch.iter().filter(|it| !now.has_filters(*it.0)).map(|it| it.1);
-        let mut whole = union(all.values());
-        if !is_empty(&whole) {
-            whole = difference(&whole, &difference(&union(plain), &claims.declared()));
-        }
+        let whole = union(all.values());
         let (delivered, unknown) = homes.deliver(now, &whole);
         let unknown = difference(&unknown, &self.blocked.iter().copied().collect());
         let losing = intersection(&delivered, &union([&sweep.debts.losing, &self.harmed.scope()]));

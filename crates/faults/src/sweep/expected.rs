@@ -6,11 +6,10 @@ use std::sync::Arc;
 use hopcheck_engine::Engine;
 use hopcheck_model::{Edit, Expect, Footprint, Header, Key, KeyRange, Match, Position, Scope};
 
-use super::acceptance::{Acceptances, Expectation, corners, header_in};
+use super::acceptance::{Acceptances, Expectation, corners};
 use super::accepted::{Accepted, tidy};
 use super::audits::{self, Agenda, Findings};
 use super::claims::Claims;
-use super::deliveries::Said;
 use super::headers::{Headers, fields_of};
 use super::moves::Moves;
 use super::owed::Owed;
@@ -58,7 +57,6 @@ impl Expected {
         let position = occasion.moment.position;
         self.rerouted.extend(moves.routes.iter().filter(|it| it.is_rerouted).map(|it| it.range));
         sweep.verdicts.shown_at(position).for_each(|it| self.note_witness(it, moves));
-        self.note_losses(position, occasion.said);
         let is_broad = self.note_footprint(occasion.step.footprint());
         self.note_expects(position, occasion, (moves, is_broad), (account, scope));
     }
@@ -145,19 +143,6 @@ impl Expected {
         self.witnesses.extend(all);
     }
 
-    /// The header that speaks for a class may be one that a firewall never let in.
-    fn note_losses(&mut self, position: Position, said: &Said) {
-        let narrow = said.lost.found.iter().filter(|it| *it.0 != Match::ANY);
-        let headers = narrow.flat_map(|(&fields, within)| {
-            let own =
-                move |&range: &KeyRange| header_in(&Headers::new(fields, range.into()), range);
-            within.ranges().iter().filter_map(own)
-        });
-        let shown =
-            headers.take(MOST_DERIVED).map(|header| Witnessed { position, header, lost: None });
-        self.witnesses.extend(shown);
-    }
-
     /// A filter may also have harmed what is translated to its destinations, where a fault is expected.
     fn translate_witnesses(&mut self, claims: &Claims, accepted: &[Accepted]) {
         if self.filtered.is_empty() {
@@ -165,7 +150,7 @@ impl Expected {
         }
         let expected = self.expectations.iter().flat_map(|it| &it.moved).map(|it| &it.within);
         let meant = union(accepted.iter().map(|it| &it.headers.within).chain(expected));
-        let own = claims.rewriting.iter().filter_map(|&it| meant.within(it).next());
+        let own = claims.relays.keys().filter_map(|&it| meant.within(it).next());
         let own = Vec::from_iter(own.map(|it| it.first).take(MOST_DERIVED));
         let translated = self.filtered.iter().rev().take(MOST_DERIVED).flat_map(|it| {
             own.iter().filter(|own| own.family == it.header.family).map(

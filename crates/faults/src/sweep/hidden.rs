@@ -13,7 +13,7 @@ use super::claims::{Claims, Handling};
 use super::debts::Debts;
 use super::moves::{Route, RouteMove, leads_on};
 use super::owed::{Names, Part};
-use super::ranges::{RangeMap, destinations, difference, outside, prefixes, union};
+use super::ranges::{RangeMap, difference, outside, prefixes, union};
 
 /// A shard remembers so many unused prefixes, the widest. Each route that is set may cut one up.
 const MOST_UNUSED: usize = 4096;
@@ -175,9 +175,8 @@ pub(super) fn unwanted(
         let own = unused.get(network.switch_name(switch)).into_iter().flatten();
         difference(all, &own.map(Part::range).collect())
     });
-    let diverted = claims.diverting.iter().map(|it| destinations(it, network));
-    let others = Vec::from_iter(believed.chain(diverted));
-    let used = union(others.iter().chain([claimed, wanted, &claims.rewritten]));
+    let believed = Vec::from_iter(believed);
+    let used = union(believed.iter().chain([claimed, wanted, &claims.rewritten, &claims.diverting]));
     let parts = unused.values().flatten().filter(|it| claimed.touches(it.vrf, it.names.lost));
     let left = parts.flat_map(|part| {
         let all = outside(part.range(), &used).into_iter().flat_map(prefixes);

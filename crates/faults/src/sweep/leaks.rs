@@ -25,8 +25,8 @@ impl Leaks {
         own: &Scope,
     ) -> Self {
         let old = sweep.debts.owed.iter().filter(|it| it.switch.is_none()).map(|it| it.scope());
-        let new = said.values().flat_map(|it| it.lost.found.values());
-        let owed = intersection(&union(Vec::from_iter(old).iter().chain(new)), own);
+        let new = Scope::from_iter(said.values().flat_map(Said::destinations));
+        let owed = intersection(&union(Vec::from_iter(old).iter().chain([&new])), own);
         let mut homes = BTreeMap::<_, Vec<KeyRange>>::new();
         for &(range, to) in &claims.leaks {
             for (vrf, dst) in owed.within(range).flat_map(prefixes) {

@@ -16,9 +16,8 @@
 //! | `claims`, `hidden` | which destinations a switch has as its own, or had before an unmodelled route |
 //! | `moves` | what each step did on its own switches |
 //! | `deliveries` | what of that was delivered, by the engine's word |
-//! | `owing`, `leaks`, `payment` | what that leaves owed, and what retires or pays it |
+//! | `owing`, `leaks` | what that leaves owed, and what retires or pays it |
 //! | `ahead`, `restored` | what is owed before a sweep has said so, and retired since a restore |
-//! | `denials` | which losses go on counting behind a deny |
 //! | `expected` | the order of work for what was expected |
 //! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
 //! | `shuts` | which of those were expected only until a link is back |
@@ -36,7 +35,6 @@ mod claims;
 mod classes;
 mod debts;
 mod deliveries;
-mod denials;
 mod expected;
 mod headers;
 mod hidden;
@@ -48,7 +46,6 @@ mod moves;
 mod older;
 mod owed;
 mod owing;
-mod payment;
 mod ranges;
 mod restored;
 mod shard;
@@ -87,6 +84,8 @@ pub const LOST: &str = "has lost a destination that was reachable";
 
 /// A sweep is told of so many witnesses, the newest. Claims and replays find what older ones show.
 const MOST_WITNESSES: usize = 10_000;
+/// The engine's visits for one sweep's replay, and again for its payments. They take some seconds.
+const MOST_VISITS: usize = 1_000_000;
 /// Verdicts are read so many positions at a time.
 const STRETCH: u64 = 16_384;
 /// A step that was placed under a waiver is logged no later than this after its end.
@@ -114,6 +113,8 @@ pub struct Sweep {
     /// The steps that only took back changes which were never installed.
     #[serde(default)]
     pub retractions: BTreeSet<Position>,
+    /// Bounds the work on what was delivered.
+    pub most_visits: usize,
     targets: Vec<Target>,
     granted: Vec<Granted>,
     verdicts: Verdicts,
@@ -255,6 +256,7 @@ impl Sweep {
             watches,
             lookbacks: Vec::new(),
             retractions: BTreeSet::new(),
+            most_visits: MOST_VISITS,
             targets,
             granted,
             verdicts,

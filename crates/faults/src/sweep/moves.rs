@@ -48,14 +48,6 @@ pub(super) struct RouteMove {
 }
 
 impl RouteMove {
-    /// Whether the step has put a deny in the place of a route other than the default.
-    pub fn comes_to_deny(&self) -> bool {
-        let denies = |it: Route| it.handling == Handling::Denies;
-        self.is_rerouted
-            && self.after.is_some_and(denies)
-            && self.before.is_some_and(|it| !denies(it) && it.prefix.length() > 0)
-    }
-
     /// Whether the switch had these addresses as its own, or took them to where they belong.
     pub fn was_at_home(&self) -> bool {
         self.before.is_some_and(|it| {
@@ -71,13 +63,43 @@ pub(super) struct FilterMove {
     pub after: Option<(Arc<Filter>, Option<Handling>)>,
 }
 
+impl FilterMove {
+    /// The match of a new deny, and that of a filter which no longer lets packets pass the denies below it.
+    pub fn may_deny(&self) -> impl Iterator<Item = Match> {
+        let [old, new] = [&self.before, &self.after].map(|it| it.as_ref().map(|(filter, _)| filter));
+        let is_renumbered = old.zip(new).is_some_and(|(old, new)| {
+            (&old.action, old.stage, &old.ports) == (&new.action, new.stage, &new.ports)
+                && old.matching == new.matching
+                && match new.action {
+                    Action::Deny => new.priority <= old.priority,
+                    _ => new.priority >= old.priority,
+                }
+        });
+        let gone = old.filter(|it| it.action != Action::Deny);
+        let all = gone.into_iter().chain(new.filter(|it| it.action == Action::Deny));
+        all.filter(move |_| !is_renumbered).map(|it| it.matching)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Moves {
     pub routes: Vec<RouteMove>,
     pub filters: Vec<FilterMove>,
+    /// The ports that it has shut, each with the destinations that its switch had sent out of it to hosts.
+    pub shut: Vec<(SwitchId, Name, Scope)>,
+    pub opened: Vec<(SwitchId, Name)>,
 }
 
 impl Moves {
+    /// The shut ports that a range may have been delivered by: its own edge ports, or else any.
+    pub fn shut_for(&self, range: KeyRange, network: &Network) -> Vec<(Name, Name)> {
+        let mut own = Vec::from_iter(self.shut.iter().filter(|it| it.2.within(range).next().is_some()));
+        if own.is_empty() {
+            own.extend(&self.shut);
+        }
+        own.iter().map(|it| (network.switch_name(it.0).clone(), it.1.clone())).collect()
+    }
+
     /// Of the filters, on both sides.
     pub fn matches(&self) -> impl Iterator<Item = &Match> {
         self.filters
@@ -286,9 +308,11 @@ impl Switches {
         let look = |switch| {
             self.tables.entry(switch).or_default();
             let reach = self.reach(switch, step, beside.contains(&switch), is_expecting);
-            (switch, self.routes(switch, &reach.routes), self.filters(switch, &reach), reach)
+            let down = self.tables[&switch].down.clone();
+            (switch, self.routes(switch, &reach.routes), self.filters(switch, &reach), (reach, down))
         };
         let before = Vec::from_iter(all.into_iter().map(look));
+        let mut ways = self.edge_routes(step, is_expecting);
         edit(&mut self.network, step);
         for (switch, op) in step.ops() {
             if op.route().is_none_or(|(vrf, dst)| self.scope.touches(vrf, dst)) {
@@ -296,7 +320,13 @@ impl Switches {
             }
         }
         let mut moves = Moves::default();
-        for (switch, routes, mut filters, reach) in before {
+        for (switch, routes, mut filters, (reach, was_down)) in before {
+            let down = &self.tables[&switch].down;
+            moves.opened.extend(was_down.difference(down).map(|it| (switch, it.clone())));
+            for port in down.difference(&was_down) {
+                let own = ways.remove(&(switch, port.as_str())).unwrap_or_default();
+                moves.shut.push((switch, port.clone(), own.into_iter().collect()));
+            }
             for (range, before, after) in differences(&routes, &self.routes(switch, &reach.routes))
             {
                 let is_rerouted = reach.written.within(range).next().is_some();
@@ -314,6 +344,19 @@ impl Switches {
             moves.filters.extend(gone.map(|before| FilterMove { switch, before, after: None }));
         }
         moves
+    }
+
+    /// The routes that lead out of each edge port of the switches where a step with an `expect` shuts some.
+    fn edge_routes<'a>(&self, step: &'a Step, is_expecting: bool) -> BTreeMap<(SwitchId, &'a str), Vec<KeyRange>> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for (switch, op) in step.ops().filter(|_| is_expecting) {
+            if let Op::SetPort { port, up: false } = op && self.is_edge(switch, port) {
+                let view = self.view(switch);
+                let own = view.tables.routes.iter().filter(|it| view.ports(it.1).is_some_and(|own| own.contains(port)));
+                all.insert((switch, port.as_str()), own.map(|(&(vrf, dst), _)| KeyRange::of(vrf, dst)).collect());
+            }
+        }
+        all
     }
 
     pub fn declare(&mut self, step: &Step) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::mem::take;
+use std::sync::Arc;
 
 use hopcheck_model::{
     Header, Key, KeyRange, Match, Moment, Name, Network, Position, Prefix, Scope, VrfId,
@@ -12,18 +13,44 @@ use super::Debts;
 use super::headers::{Headers, fields_of, only};
 use super::ranges::{prefixes, union};
 
-/// Destinations that one step lost, and that nothing has claimed since.
+/// Headers whose delivery one step ended, and that nothing has delivered since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Owed {
     pub since: Moment,
-    /// The switch that claimed them last. With none, each of these headers is known to have been delivered.
+    /// The switch whose claim ended, if that was how.
     pub switch: Option<Name>,
     pub demand: Demand,
+    /// Its headers meet none of these.
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    pub except: Arc<[Match]>,
+    #[serde(default)]
+    pub ending: Ending,
+    /// Each header is owed until it is delivered itself. Otherwise all are paid once their destination has
+    /// some that is, and no loss.
+    #[serde(default)]
+    pub is_firm: bool,
     /// It isn't due while any of these lasts.
     pub retired_by: Vec<Retirement>,
+    /// Its loss was expected, so it isn't due until one of these ports is up again. Each is with its switch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shut: Vec<(Name, Name)>,
     /// It comes from a log that was given up.
     pub is_adopted: bool,
     pub parts: Vec<Part>,
+}
+
+/// What has become of a debt's headers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Ending {
+    /// All their losses are one outage, which is their step's.
+    #[default]
+    Lost,
+    /// That is no outage, so any loss of theirs is listed by its root cause.
+    Denied,
+    /// They are retired, but did work. So while a rule still leads to them, their loss is no mere warning.
+    Waived,
+    /// An earlier release didn't record whether they were delivered. They are due once their switch withdraws them.
+    Unproven,
 }
 
 /// What is owed to a destination.
@@ -71,14 +98,38 @@ impl Part {
     }
 }
 
+impl Ending {
+    pub fn is_due(self) -> bool {
+        matches!(self, Self::Lost | Self::Denied)
+    }
+}
+
 impl Owed {
+    pub fn new(since: Moment, demand: Demand, parts: Vec<Part>) -> Self {
+        let (except, ending, retired_by, shut) = Default::default();
+        let (switch, is_firm, is_adopted) = (since.switch.clone(), false, false);
+        Self { since, switch, demand, except, ending, is_firm, retired_by, shut, is_adopted, parts }
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.retired_by.is_empty() && self.shut.is_empty() && self.ending.is_due()
+    }
+
+    /// All but its destinations.
+    pub fn key(&self) -> impl Ord + use<> {
+        let Self { since, switch, demand, except, ending, is_firm, retired_by, shut, .. } = self;
+        let terms = (*ending, retired_by.clone(), shut.clone());
+        // What is kept whole comes first, or it would take the place of the others when it is read.
+        (*is_firm, step_of(since), switch.clone(), demand.clone(), except.clone(), terms)
+    }
+
     pub fn scope(&self) -> Scope {
         self.parts.iter().map(Part::range).collect()
     }
 
     pub fn headers(&self) -> Headers {
         let fields = if let Demand::Delivery(fields) = self.demand { fields } else { Match::ANY };
-        Headers::new(fields, self.scope())
+        Headers { matching: fields, within: self.scope(), except: self.except.clone() }
     }
 
     /// Its part in a scope, if it has one.
@@ -114,16 +165,9 @@ impl Debts {
     /// For a destination that is known to have been delivered, though not from this log's steps.
     pub fn owe(&mut self, vrf: VrfId, dst: Prefix, since: Moment) {
         let part = Part { vrf, dst, names: Names::only(dst) };
-        match self.owed.last_mut().filter(|it| it.since == since && it.retired_by.is_empty()) {
+        match self.owed.last_mut().filter(|it| it.since == since && it.is_due()) {
             Some(owed) => owed.parts.push(part),
-            None => self.owed.push(Owed {
-                switch: since.switch.clone(),
-                since,
-                demand: Demand::Delivery(Match::ANY),
-                retired_by: Vec::new(),
-                is_adopted: false,
-                parts: vec![part],
-            }),
+            None => self.owed.push(Owed::new(since, Demand::Delivery(Match::ANY), vec![part])),
         }
     }
 
@@ -135,27 +179,21 @@ impl Debts {
         let mut known = self.owed.iter().flat_map(|it| &it.parts);
         let is_known = known.any(|it| it.vrf == vrf && it.dst.overlaps(dst));
         if dst.family() == shown.family && !is_known {
-            self.owed.push(Owed {
-                since: since.clone(),
-                switch: None,
-                demand: Demand::Delivery(fields_of(&only(shown))),
-                retired_by: Vec::new(),
-                is_adopted: false,
-                parts: vec![part],
-            });
+            let demand = Demand::Delivery(fields_of(&only(shown)));
+            self.owed.push(Owed { switch: None, ..Owed::new(since.clone(), demand, vec![part]) });
         }
     }
 
     /// What is owed and not retired, with the name of its VRF.
     pub(crate) fn due(&self) -> impl Iterator<Item = (&Name, Prefix, &Moment)> {
-        let due = self.owed.iter().filter(|it| it.retired_by.is_empty());
+        let due = self.owed.iter().filter(|it| it.is_due());
         let parts = due.flat_map(|it| it.parts.iter().map(move |part| (part, &it.since)));
         parts.filter_map(|(part, since)| Some((self.vrfs.get(part.vrf.index())?, part.dst, since)))
     }
 
     /// The step that lost the header's destination, if that is owed.
     pub fn owed_since(&self, header: &Header) -> Option<&Moment> {
-        self.owed.iter().find(|it| it.retired_by.is_empty() && it.holds(header)).map(|it| &it.since)
+        self.owed.iter().find(|it| it.is_due() && it.holds(header)).map(|it| &it.since)
     }
 
     /// What is still owed of the destinations that a step lost.
@@ -163,7 +201,7 @@ impl Debts {
         let own = self
             .owed
             .iter()
-            .filter(move |it| it.since.position == step && it.retired_by.is_empty());
+            .filter(move |it| it.since.position == step && it.is_due());
         own.flat_map(|it| &it.parts).map(|it| (it.vrf, it.dst))
     }
 
@@ -172,13 +210,7 @@ impl Debts {
     }
 
     pub(super) fn merge_owed(&mut self, other: &mut Debts) {
-        let mut owed = BTreeMap::<_, Owed>::new();
-        for it in self.owed.drain(..).chain(take(&mut other.owed)) {
-            let key = (step_of(&it.since), it.switch.clone(), it.demand.clone());
-            let alike = owed.entry((key, it.retired_by.clone()));
-            alike.and_modify(|known| known.parts.extend(&it.parts)).or_insert(it);
-        }
-        self.owed = owed.into_values().collect();
+        self.owed = joined(self.owed.drain(..).chain(take(&mut other.owed)).collect());
         self.is_exact &= other.is_exact;
         for (switch, parts) in take(&mut other.hidden) {
             self.hidden.entry(switch).or_default().extend(parts);
@@ -192,11 +224,19 @@ impl Debts {
             let own = self.given_up.entry(switch).or_default();
             *own = union([&*own, &scope]);
         }
-        self.denied.append(&mut other.denied);
     }
 }
 
 /// Tells steps apart, even those that two logs gave one position.
 pub(super) fn step_of(moment: &Moment) -> (Position, u64) {
     (moment.position, moment.unix_ms)
+}
+
+/// Leaves one for all that differ only in their destinations.
+pub(super) fn joined(all: Vec<Owed>) -> Vec<Owed> {
+    let mut joined = BTreeMap::<_, Owed>::new();
+    for it in all {
+        joined.entry(it.key()).and_modify(|known| known.parts.extend(&it.parts)).or_insert(it);
+    }
+    joined.into_values().collect()
 }

@@ -3,21 +3,21 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use hopcheck_engine::FieldSets;
 use hopcheck_model::{KeyRange, Match, Moment, Network, Position, Scope, SwitchId, VrfId};
 
 use super::audits::{Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
-use super::deliveries::{Nominations, Said};
-use super::denials::{self, Denials};
+use super::deliveries::{self, Answers, Nominations, Said};
 use super::expected::{Audited, Expected};
 use super::leaks::Leaks;
 use super::moves::{Moves, Survey, Switches};
-use super::owed::{Demand, Owed};
+use super::owed::{Demand, Ending, Owed, joined};
 use super::owing::{Account, Occasion};
 use super::ranges::{RangeMap, destinations, difference, intersection, outside, union};
 use super::supply::{Source, Supplier, Unsupplied, Window};
 use super::unseen::{self, Unseen};
-use super::{Debts, Sweep, Swept, hidden, payment};
+use super::{Debts, Sweep, Swept, hidden};
 use crate::moments::moment_of;
 
 /// What the steps since the last sweep have done.
@@ -26,7 +26,6 @@ struct Past {
     account: Account,
     nominations: Nominations,
     unseen: Vec<Unseen>,
-    denials: Denials,
     /// What each step moved that brought a black hole or a loop.
     harmed: Vec<Scope>,
     expected: Expected,
@@ -51,11 +50,13 @@ pub(super) async fn sweep(
     source.read(&mut claims).await?;
     let mut claims = claims.finish();
 
-    let mut past = Past::read(sweep, source, &window, (&BTreeMap::new(), &claims)).await?;
+    let now = (&claims, &**network);
+    let mut past = Past::read(sweep, source, &window, <_>::default(), now).await?;
     let nominations = std::mem::take(&mut past.nominations);
-    let said = nominations.ask((sweep, &window), source, (&mut engine, &claims), &scope).await?;
-    if !said.is_empty() {
-        past = Past::read(sweep, source, &window, (&said, &claims)).await?;
+    let Answers { by_step, sets, is_unsure: is_in_doubt } =
+        nominations.ask((sweep, &window), source, (&mut engine, &claims), &scope).await?;
+    if !by_step.is_empty() {
+        past = Past::read(sweep, source, &window, (by_step, sets), now).await?;
     }
 
     let claimed = union(claims.by_switch.values());
@@ -65,14 +66,8 @@ pub(super) async fn sweep(
     let all_claimed = union([&claimed, &claimed_in(source, asked, sweep.at).await?]);
     let repaid = past.account.owed_or_repaid(KeyRange::ALL);
     let given_up = past.account.given_up();
-    past.denials.note_waived(std::mem::take(&mut past.account.waived));
     past.account.check_conditions(&all_claimed);
-    if !sweep.debts.is_exact && from > Position(0) {
-        let since =
-            Moment { position: from, or_before: true, unix_ms: sweep.now_ms, ..Moment::default() };
-        past.account.pause_diverted(&claims, since, network);
-    }
-    past.account.settle(&mut engine, &claims, sweep.now_ms);
+    past.account.settle(&mut engine, &claims, sweep.most_visits);
     let gains = past.gains(&claims, &claimed, network);
     let (since_restore, owed) = (past.account.since_restore.take(), past.account.close());
     // Nothing is due in a removed VRF, and no route to a loopback that is gone, until those are back.
@@ -83,18 +78,17 @@ pub(super) async fn sweep(
     // What its own switch has again but denies stays owed, yet its losses are no longer that step's.
     let (behind_denies, owed) = split(&owed, |it| {
         let own = it.switch.as_ref().and_then(|it| claims.by_switch.get(&network.switch_id(it)?));
-        own.map(|own| difference(&intersection(&it.scope(), own), &claims.diverted))
-            .unwrap_or_default()
+        match (it.ending, own) {
+            (Ending::Lost, None) => Scope::default(),
+            (Ending::Lost, Some(own)) => difference(&intersection(&it.scope(), own), &claims.diverted),
+            _ => it.scope(),
+        }
     });
-    let denied = past
-        .denials
-        .close(source, (&window, &sweep.debts), (&claims, &claimed), &past.gained)
-        .await?;
-    let fenced = behind_denies.iter().filter(|it| it.retired_by.is_empty()).map(Owed::headers);
-    let fenced = Vec::from_iter(fenced.chain(denied.iter().cloned()));
+    let fenced = behind_denies.iter().filter(|it| it.is_due() || it.ending == Ending::Waived);
+    let fenced = Vec::from_iter(fenced.map(Owed::headers));
     claims.fragile_matches.extend(fenced.iter().flat_map(|it| it.matches_in(&scope)));
 
-    let unpaid = Vec::from_iter(owed.iter().filter(|it| it.retired_by.is_empty()).map(Owed::scope));
+    let unpaid = Vec::from_iter(owed.iter().filter(|it| it.is_due()).map(Owed::scope));
     let wanted =
         union(unpaid.iter().chain([&claims.fragile]).chain(fenced.iter().map(|it| &it.within)));
     let unwanted = hidden::unwanted(&unused, (&claims, &all_claimed), &wanted, network);
@@ -115,14 +109,10 @@ pub(super) async fn sweep(
         .audit((sweep, &window), source, &mut engine, &agenda, (wanted, &claimed))
         .await?;
 
-    let owed = owed.into_iter().enumerate().flat_map(|(index, it)| {
-        match findings.harmless.contains(&index) {
-            true => payment::unpaid(&mut engine, it, &claims),
-            false => vec![it],
-        }
-    });
-    let owed = owed.chain(dormant).chain(behind_denies).collect();
-    let losing = denials::losing(findings.standing.iter().chain(&findings.waived), network);
+    let owed = owed.into_iter().enumerate().filter(|it| !findings.harmless.contains(&it.0));
+    let owed = owed.map(|it| it.1).chain(dormant).chain(behind_denies).collect();
+    let owed = joined(owed);
+    let losing = deliveries::losing(findings.standing.iter().chain(&findings.waived), network);
     let losing = intersection(&losing, &scope);
     let vrfs = (0..network.vrf_slots() as u32).map(|it| network.vrf_name(VrfId(it)).clone());
     let mut debts = Debts {
@@ -137,7 +127,6 @@ pub(super) async fn sweep(
         unseen: past.unseen,
         hidden,
         unused,
-        denied: denials::within(denied, &losing),
         losing,
         since_restore,
         ..debts
@@ -151,7 +140,7 @@ pub(super) async fn sweep(
         broken: Vec::new(),
         too_complex: findings.too_complex.into_iter().collect(),
         has_gap: sweep.has_gap,
-        is_unsure: is_unsure || said.values().any(|it| !it.lost.unknown.ranges().is_empty()),
+        is_unsure: is_unsure || is_in_doubt,
         grown: findings.grown,
     })
 }
@@ -186,14 +175,15 @@ impl Past {
         sweep: &Sweep,
         source: &mut Source<'_, impl Supplier>,
         window: &Window,
-        (said, claims): (&BTreeMap<Position, Said>, &Claims),
+        (said, sets): (BTreeMap<Position, Said>, FieldSets),
+        now @ (claims, _): (&Claims, &Network),
     ) -> Result<Self, Unsupplied> {
         let (debts, scope) = (&sweep.debts, Scope::from(source.assignment.range));
-        let mut past = Past { account: Account::open(debts, &scope), ..Past::default() };
-        (past.denials, past.unseen) = (Denials::after(debts), debts.unseen.clone());
+        let (account, unseen) = (Account::open(debts, &scope, sets, now), debts.unseen.clone());
+        let mut past = Past { account, unseen, ..Past::default() };
         let owed = debts.owed.iter().flat_map(|it| &it.parts);
         owed.for_each(|part| past.interrupted.insert(part.range(), ()));
-        let leaks = Leaks::new(sweep, (said, claims), &scope);
+        let leaks = Leaks::new(sweep, (&said, claims), &scope);
         let mut switches = switches(sweep, source, window, leaks.scope()).await?;
         let (mut retiring, no_news) = (Vec::from_iter(&sweep.retiring), Said::default());
         past.account.catch_up(&switches.network);
@@ -218,10 +208,6 @@ impl Past {
             };
             past.account.handle_step(&occasion, &moves);
             past.account.handle_leaked(&occasion, &leaked);
-            if occasion.may_have_lost {
-                past.denials.note_loss(step.footprint());
-            }
-            past.denials.note_moves(position, &moves, occasion.network);
             past.note_moves(&occasion.moment, &moves);
             let is_harmful = sweep.verdicts.is_harmful(position);
             past.nominations.note(&occasion, &moves, is_harmful);

@@ -6,13 +6,11 @@
 
 use hopcheck_engine::{Engine, MatchExcept};
 use hopcheck_model::{
-    Action, Change, Edit, Fault, Filter, Header, Kind, Match, Network, Op, Prefix, Scope, Seq,
+    Action, Change, Edit, Fault, Filter, Header, Match, Network, Op, Prefix, Scope, Seq,
     Stage, Step, SwitchId,
 };
 
-use super::audits::{last_switch, reach_of};
-use super::owed::Part;
-use super::ranges::{prefixes, union};
+use super::ranges::prefixes;
 
 /// No network can have a switch of this name.
 const NAME: &str = "";
@@ -60,27 +58,6 @@ pub(super) fn wanting_all(network: &Network, scope: &Scope) -> Step {
         true,
         all.map(|(vrf, dst)| Op::SetRoute { vrf, dst, action: Action::Deliver }),
     )
-}
-
-/// Those of some prefixes for which a real switch delivers a header with these fields. For this the
-/// stand-in is an entry that discards them, which an audit lists just if they are wanted.
-pub(super) fn delivered(engine: &mut Engine, parts: &[Part], fields: Match) -> Scope {
-    remove(engine);
-    let acl =
-        [filter("these", 1, fields, Action::Permit), filter("others", 0, Match::ANY, Action::Deny)];
-    let discard =
-        |&Part { vrf, dst, .. }: &Part| Op::SetRoute { vrf, dst, action: Action::Discard };
-    install(engine, false, acl.into_iter().chain(parts.iter().map(discard)));
-    let scope = &parts.iter().map(Part::range).collect();
-    let faults = engine.audit_within(scope).faults;
-    let own = faults.iter().filter(|it| {
-        it.witness.kind == Kind::BlackHole && last_switch(it).is_some_and(|it| it == NAME)
-    });
-    let reach =
-        |it: &Fault| Some(reach_of(&it.witness.header.resolve(engine.network())?, &it.witness));
-    let delivered = union(&Vec::from_iter(own.filter_map(reach)));
-    remove(engine);
-    delivered
 }
 
 fn install(engine: &mut Engine, transit: bool, rules: impl Iterator<Item = Op>) {

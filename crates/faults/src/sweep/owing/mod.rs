@@ -129,8 +129,7 @@ impl Account {
                 let whole = [Match::ANY.into()];
                 for it in matches.as_deref().unwrap_or(&whole) {
                     let new = debt.owed(it, matches.is_some());
-                    // What is kept whole mustn't take the place of the others when it is read again.
-                    let owed = all.entry((matches.is_some(), new.key())).or_insert(new);
+                    let owed = all.entry(new.key()).or_insert(new);
                     owed.parts.push(Part { vrf, dst, names: debt.names });
                 }
             }
