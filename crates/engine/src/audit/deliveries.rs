@@ -68,29 +68,34 @@ impl Engine {
     }
 
     /// The headers in a part of the scope that are delivered by way of a switch.
-    pub fn delivered_by(&mut self, switch: SwitchId, part: &Scope, own: &mut Inquiry) -> Bounded<1> {
+    pub fn delivered_by(
+        &mut self,
+        switch: SwitchId,
+        part: &Scope,
+        own: &mut Inquiry,
+    ) -> Bounded<1> {
         self.ask(part, own, |walk| [walk.delivered_by(switch, &[Reach::Neighbours, Reach::All])])
     }
 
     /// Those of them that start there or at a neighbour. That is mostly all, and quick in any network.
-    pub fn delivered_near(&mut self, switch: SwitchId, part: &Scope, own: &mut Inquiry) -> Bounded<1> {
+    pub fn delivered_near(
+        &mut self,
+        switch: SwitchId,
+        part: &Scope,
+        own: &mut Inquiry,
+    ) -> Bounded<1> {
         self.ask(part, own, |walk| [walk.delivered_by(switch, &[Reach::Neighbours])])
     }
 
-    /// The headers in a part of the scope that are delivered, and not just to a local prefix. Then those of
-    /// the others that are only denied, while their destination has some that are delivered.
-    pub fn delivered(&mut self, part: &Scope, own: &mut Inquiry) -> Bounded<2> {
+    /// The headers in a part of the scope that are delivered, and not just to a local prefix.
+    pub fn delivered(&mut self, part: &Scope, own: &mut Inquiry) -> Bounded<1> {
         self.ask(part, own, |walk| {
             let view = walk.class.plane.view(Side::After);
             let (analysis, roots) = walk.analyse(view, &starts(view));
             let all = Vec::from_iter(roots.iter().map(|&it| analysis.fate(it).delivered));
             let local = excused(walk.walker, &analysis, &roots, End::NoRoute);
             let all = walk.bdd().union(&all);
-            let delivered = walk.bdd().minus(all, local);
-            let failing = walk.failing(view, &analysis, &roots);
-            let bdd = walk.bdd();
-            let (used, others) = (bdd.whole_destinations(delivered), bdd.or(delivered, failing));
-            [delivered, bdd.minus(used, others)]
+            [walk.bdd().minus(all, local)]
         })
     }
 
@@ -115,10 +120,12 @@ impl Engine {
             });
             let others = Scope::from_iter(others.iter().map(|it| it.range));
             for pieces in &mut ended.found {
-                let cut = |it: Piece| others.within(it.range).map(move |range| Piece { range, ..it });
+                let cut =
+                    |it: Piece| others.within(it.range).map(move |range| Piece { range, ..it });
                 *pieces = pieces.drain(..).flat_map(cut).collect();
             }
-            ended.unknown = ended.unknown.ranges().iter().chain(unknown.ranges()).copied().collect();
+            ended.unknown =
+                ended.unknown.ranges().iter().chain(unknown.ranges()).copied().collect();
         }
         ended
     }
@@ -172,7 +179,11 @@ fn each_class<const N: usize>(
                 for (dsts, set) in runs {
                     let whole = KeyRange { first: key(dsts.start()), last: key(dsts.end()) };
                     let fields = sets.copy(&walker.bdd, set);
-                    pieces.extend(own.within(whole).map(|range| Piece { range, fields, prefix: None }));
+                    pieces.extend(own.within(whole).map(|range| Piece {
+                        range,
+                        fields,
+                        prefix: None,
+                    }));
                 }
                 let new = &mut pieces[known..];
                 if Scope::from_iter(new.iter().map(|it| it.range)) == own {
@@ -228,17 +239,6 @@ impl<'a> Walk<'a> {
         self.any_delivered(&fates)
     }
 
-    /// What an entry loses, or any start sends round. The roots are those of [`starts`].
-    fn failing(&mut self, view: View, analysis: &Analysis, roots: &[VertexId]) -> Set {
-        let all = zip(starts(view), roots).flat_map(|(state, &root)| {
-            let (fate, is_transit) = (analysis.fate(root), view.network.switch(state.switch).transit);
-            [fate.looping, if is_transit && state.arrival.is_none() { Set::NONE } else { fate.lost }]
-        });
-        let mut all = Vec::from_iter(all.filter(|it| !it.is_empty()));
-        all.dedup();
-        self.bdd().union(&all)
-    }
-
     fn delivered_by(&mut self, switch: SwitchId, reaches: &[Reach]) -> Set {
         let view = self.class.plane.view(Side::After);
         let mut sure = self.delivered(view, &starts_around(view, &[switch], Reach::Own));
@@ -269,7 +269,8 @@ impl<'a> Walk<'a> {
         }
         // A path is the same up to its first changed switch, and few lie downstream of those.
         let changed = changed_switches(self.class);
-        let mut states = if plane.is_edited() { starts(before) } else { states_of(before, &changed) };
+        let mut states =
+            if plane.is_edited() { starts(before) } else { states_of(before, &changed) };
         states.retain(|State { switch, arrival }| {
             let has_it = |port| after.network.switch(*switch).ports.contains_key(port);
             after.network.has_switch(*switch) && arrival.as_ref().is_none_or(has_it)
@@ -282,7 +283,8 @@ impl<'a> Walk<'a> {
         let (mut ended, mut lost) = (Set::NONE, Set::NONE);
         for (old, new) in zip(&old, &new) {
             let bdd = self.bdd();
-            let (own, failing) = (bdd.minus(old.delivered, new.delivered), bdd.or(new.lost, new.looping));
+            let (own, failing) =
+                (bdd.minus(old.delivered, new.delivered), bdd.or(new.lost, new.looping));
             let spoiled = bdd.and(own, failing);
             bdd.grow_by(&mut ended, own);
             bdd.grow_by(&mut lost, spoiled);
@@ -301,10 +303,15 @@ impl<'a> Walk<'a> {
         let (denied, used) = (bdd.minus(ended, lost), bdd.whole_destinations(left));
         let mut harmless = bdd.and(denied, used);
         if !harmless.is_empty() {
-            let (analysis, roots) = self.analyse(after, &starts(after));
-            let fates = Vec::from_iter(roots.iter().map(|&it| analysis.fate(it)));
-            let (left, failing) = (self.any_delivered(&fates), self.failing(after, &analysis, &roots));
-            let bdd = self.bdd();
+            let starts = starts(after);
+            let (fates, mut failing) = (self.fates(after, &starts), Set::NONE);
+            let (left, bdd) = (self.any_delivered(&fates), self.bdd());
+            for (State { switch, arrival }, fate) in zip(starts, fates) {
+                bdd.grow_by(&mut failing, fate.looping);
+                if arrival.is_some() || !after.network.switch(switch).transit {
+                    bdd.grow_by(&mut failing, fate.lost);
+                }
+            }
             let (used, unlost) = (bdd.whole_destinations(left), bdd.minus(harmless, failing));
             harmless = bdd.and(unlost, used);
         }

@@ -7,9 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hopcheck_core::{Causes, Listing};
-use hopcheck_model::{
-    Fault, Key, KeyRange, Kind, Match, Name, Prefix, Scope, Step,
-};
+use hopcheck_model::{Fault, Key, KeyRange, Kind, Match, Name, Prefix, Scope, Step};
 
 use super::{Standing, search};
 use crate::Engine;

@@ -57,7 +57,12 @@ impl FieldSets {
     }
 
     /// Matches that may overlap, and make up the set. `None` if that takes more than `most`.
-    pub fn matches(&mut self, set: Fields, family: Family, most: usize) -> Option<Vec<MatchExcept>> {
+    pub fn matches(
+        &mut self,
+        set: Fields,
+        family: Family,
+        most: usize,
+    ) -> Option<Vec<MatchExcept>> {
         match set {
             Fields::ALL => Some(vec![Match::ANY.into()]),
             _ => self.bounded(|bdd| bdd.overlapping_matches(set.0, family, most)),

@@ -113,7 +113,8 @@ impl Auditor<'_> {
         let plain =
             Vec::from_iter(deliveries.values().map(|it| self.list(&scope_of(it)).unexcused));
         let fragile = Headers::new(Match::ANY, claims.fragile.clone());
-        let wanted = deliveries.values().flatten().flat_map(|&it| owed[it].headers().matches_in(scope));
+        let wanted =
+            deliveries.values().flatten().flat_map(|&it| owed[it].headers().matches_in(scope));
         let wanted = wanted.chain(fragile.matches_in(scope)).chain(claims.fragile_matches.clone());
         let wanted = Vec::from_iter(wanted);
         if !wanted.is_empty() {

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use hopcheck_engine::{MatchExcept, RuleReader};
 use hopcheck_model::{
-    Action, Filter, Hook, KeyRange, Local, LocalPrefixes, Match, Name, Network, Op, Port,
-    PortSet, Prefix, Scope, Stage, SwitchId, Tables, Target, Unmodelled, VrfId,
+    Action, Filter, Hook, KeyRange, Local, LocalPrefixes, Match, Name, Network, Op, Port, PortSet,
+    Prefix, Scope, Stage, SwitchId, Tables, Target, Unmodelled, VrfId,
 };
 
 use super::ranges::{LongestMatch, destinations, intersection, outside, prefixes, union};
@@ -161,8 +161,10 @@ impl Claims {
     pub fn with_sources(&self, scope: &Scope, network: &Network) -> Scope {
         let (mut all, mut left) = (scope.clone(), Vec::from_iter(&self.relays));
         loop {
-            let is_met = |it: &Target| it.vrfs(network.vrf_slots()).any(|vrf| all.touches(vrf, it.dst));
-            let sources = Scope::from_iter(left.extract_if(.., |it| it.1.iter().any(is_met)).map(|it| *it.0));
+            let is_met =
+                |it: &Target| it.vrfs(network.vrf_slots()).any(|vrf| all.touches(vrf, it.dst));
+            let sources =
+                Scope::from_iter(left.extract_if(.., |it| it.1.iter().any(is_met)).map(|it| *it.0));
             if sources.ranges().is_empty() {
                 return all;
             }
@@ -297,14 +299,16 @@ impl ClaimsReader {
         }
         claims.fragile_matches.sort_unstable();
         claims.fragile_matches.dedup();
-        claims.diverting = union(&Vec::from_iter(diverting.iter().map(|it| destinations(it, &network))));
+        claims.diverting =
+            union(&Vec::from_iter(diverting.iter().map(|it| destinations(it, &network))));
         claims.rewritten = intersection(&relays.keys().copied().collect(), &scope);
         let mut relayed = BTreeMap::<_, Vec<_>>::new();
         for (range, (switch, targets)) in relays {
             relayed.entry(switch).or_default().extend(scope.within(range));
             claims.relays.insert(range, targets);
         }
-        claims.relayed = relayed.into_iter().map(|(it, all)| (it, all.into_iter().collect())).collect();
+        claims.relayed =
+            relayed.into_iter().map(|(it, all)| (it, all.into_iter().collect())).collect();
         let fragile = intersection(&fragile.into_iter().collect(), &scope);
         let [diverted, denied] = [all_diverted, all_denied].map(Scope::from_iter);
         Claims { fragile, diverted, denied, local, ..claims }

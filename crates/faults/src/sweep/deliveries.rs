@@ -104,7 +104,10 @@ impl Said {
     }
 
     fn is_empty(&self) -> bool {
-        self.claimed.is_empty() && self.ended.iter().all(Vec::is_empty) && is_empty(&self.unknown) && is_empty(&self.doubted)
+        self.claimed.is_empty()
+            && self.ended.iter().all(Vec::is_empty)
+            && is_empty(&self.unknown)
+            && is_empty(&self.doubted)
     }
 
     pub fn destinations(&self) -> impl Iterator<Item = KeyRange> {
@@ -188,10 +191,21 @@ impl Nominations {
         let indirect = intersection(&indirect, scope);
 
         // A safe step can only finish what others began.
-        let touched = intersection(&claims.with_sources(&self.touched.scope(), now.network()), &indirect);
+        let touched =
+            intersection(&claims.with_sources(&self.touched.scope(), now.network()), &indirect);
         let exposed = match self.steps.values().any(|it| it.is_suspect) {
             true => touched.clone(),
-            false => intersection(&touched, &union(sweep.debts.accepted.iter().map(|it| &it.headers.within).chain([&sweep.debts.losing]))),
+            false => intersection(
+                &touched,
+                &union(
+                    sweep
+                        .debts
+                        .accepted
+                        .iter()
+                        .map(|it| &it.headers.within)
+                        .chain([&sweep.debts.losing]),
+                ),
+            ),
         };
         let failing = with_a_loss(now, &exposed);
         let mut is_unsure = self.narrow_denials(now, (claims, &ended), sweep, &homes);
@@ -218,17 +232,25 @@ impl Nominations {
         if self.steps.is_empty() && is_empty(&watched) {
             return Ok(Answers { is_unsure, ..Answers::default() });
         }
-        let nominated = self.steps.values().flat_map(|it| it.ended.values().chain(it.denying.values()));
+        let nominated =
+            self.steps.values().flat_map(|it| it.ended.values().chain(it.denying.values()));
         let asked = union(nominated.chain([&watched]));
         let mut engine = source.unproved_engine(asked.clone(), sweep.debts.swept, window).await?;
         let idle = difference(&silent, &union([&homes.deliver(&mut engine, &silent).0, &relayed]));
         watched = difference(&watched, &idle);
 
-        let relays = claims.fragile_matches.iter().map(|it| destinations(&it.matching, now.network()));
+        let relays =
+            claims.fragile_matches.iter().map(|it| destinations(&it.matching, now.network()));
         let likely = union(Vec::from_iter(relays).iter().chain([&claims.fragile, &guarded]));
         let likely = intersection(&likely, &watched);
         let mut replay = Replay {
-            doubts: Doubts { first: engine.fork(), homes, by_suspects: likely.clone(), by_others: None, likely },
+            doubts: Doubts {
+                first: engine.fork(),
+                homes,
+                by_suspects: likely.clone(),
+                by_others: None,
+                likely,
+            },
             engine,
             watched,
             inquiry: Inquiry::default(),
@@ -262,7 +284,10 @@ impl Nominations {
     ) -> bool {
         let mut all = joined(self.steps.values().flat_map(|it| &it.denying));
         all.retain(|&id, own| {
-            *own = intersection(own, &union(claims.by_switch.get(&id).into_iter().chain(ended.get(&id))));
+            *own = intersection(
+                own,
+                &union(claims.by_switch.get(&id).into_iter().chain(ended.get(&id))),
+            );
             self.refiltered.contains(&id) || now.has_filters(id)
         });
         let whole = union(all.values());
@@ -347,7 +372,9 @@ impl<'a> Homes<'a> {
         let (mut left, mut unknown) = (RangeMap::default(), Vec::<KeyRange>::new());
         part.ranges().iter().for_each(|&it| left.insert(it, ()));
         for (&switch, own) in self.claims.by_switch.iter().chain(&self.others) {
-            let own = Scope::from_iter(own.ranges().iter().flat_map(|&it| left.within(it)).map(|it| it.0));
+            let own = Scope::from_iter(
+                own.ranges().iter().flat_map(|&it| left.within(it)).map(|it| it.0),
+            );
             let own = difference(&own, &self.claims.links_of(switch, &own));
             if is_empty(&own) || !engine.network().has_switch(switch) {
                 continue;
@@ -400,7 +427,9 @@ impl Replay<'_> {
                 continue;
             }
             let delivered = engine.delivered_by(switch, &claimed, inquiry);
-            wholly.extend(delivered.found[0].iter().filter(|it| it.fields == Fields::ALL).map(|it| it.range));
+            wholly.extend(
+                delivered.found[0].iter().filter(|it| it.fields == Fields::ALL).map(|it| it.range),
+            );
             said.claimed.insert(switch, delivered);
         }
         let denying = union(own.denying.values());
@@ -415,7 +444,8 @@ impl Replay<'_> {
             engine.apply(step);
             said.unknown = part;
         } else {
-            Bounded { found: said.ended, unknown: said.unknown } = engine.apply_ending(step, &part, inquiry);
+            Bounded { found: said.ended, unknown: said.unknown } =
+                engine.apply_ending(step, &part, inquiry);
             doubts.handle_answer(&said);
         }
         visits[class] = inquiry.visits;
@@ -423,7 +453,12 @@ impl Replay<'_> {
             let doubted = doubts.take(&said.unknown, class, is_expecting);
             said.doubted = union([&doubted, &intersection(&denying, &said.unknown)]);
         }
-        *is_unsure |= said.claimed.values().map(|it| &it.unknown).chain([&said.unknown]).any(|it| !is_empty(it));
+        *is_unsure |= said
+            .claimed
+            .values()
+            .map(|it| &it.unknown)
+            .chain([&said.unknown])
+            .any(|it| !is_empty(it));
         // Only a suspect's rules and verdict can say more, and a wave must leave nothing behind.
         if !own.is_suspect {
             said.unknown = Scope::default();
@@ -478,7 +513,10 @@ pub(super) fn losing<'a>(faults: impl Iterator<Item = &'a Fault>, network: &Netw
         listed.extend(listed_prefixes(&fault.witness));
     }
     // A list names no VRFs.
-    network.vrfs().flat_map(|(vrf, _)| listed.iter().map(move |&dst| KeyRange::of(vrf, dst))).collect()
+    network
+        .vrfs()
+        .flat_map(|(vrf, _)| listed.iter().map(move |&dst| KeyRange::of(vrf, dst)))
+        .collect()
 }
 
 fn is_empty(scope: &Scope) -> bool {

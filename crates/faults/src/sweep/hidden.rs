@@ -176,7 +176,8 @@ pub(super) fn unwanted(
         difference(all, &own.map(Part::range).collect())
     });
     let believed = Vec::from_iter(believed);
-    let used = union(believed.iter().chain([claimed, wanted, &claims.rewritten, &claims.diverting]));
+    let used =
+        union(believed.iter().chain([claimed, wanted, &claims.rewritten, &claims.diverting]));
     let parts = unused.values().flatten().filter(|it| claimed.touches(it.vrf, it.names.lost));
     let left = parts.flat_map(|part| {
         let all = outside(part.range(), &used).into_iter().flat_map(prefixes);

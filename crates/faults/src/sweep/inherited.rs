@@ -221,3 +221,12 @@ impl Debts {
 pub(super) fn is_inherited(is_adopted: bool, since: &Moment) -> bool {
     is_adopted || since.position == Position(0)
 }
+
+/// What a step has retired, whether or not it was owed.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Retired {
+    pub position: Position,
+    pub fields: Match,
+    pub length: u8,
+    pub within: Scope,
+}

@@ -71,6 +71,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::ahead::debts_ahead;
 pub(crate) use self::claims::prefix_in_doubt;
 pub use self::debts::Debts;
+pub use self::inherited::Retired;
 pub use self::lookback::Lookback;
 pub(crate) use self::ranges::{intersection, union};
 pub use self::stand_in::faults_if_wanted;

@@ -66,7 +66,8 @@ pub(super) struct FilterMove {
 impl FilterMove {
     /// The match of a new deny, and that of a filter which no longer lets packets pass the denies below it.
     pub fn may_deny(&self) -> impl Iterator<Item = Match> {
-        let [old, new] = [&self.before, &self.after].map(|it| it.as_ref().map(|(filter, _)| filter));
+        let [old, new] =
+            [&self.before, &self.after].map(|it| it.as_ref().map(|(filter, _)| filter));
         let is_renumbered = old.zip(new).is_some_and(|(old, new)| {
             (&old.action, old.stage, &old.ports) == (&new.action, new.stage, &new.ports)
                 && old.matching == new.matching
@@ -93,7 +94,8 @@ pub(super) struct Moves {
 impl Moves {
     /// The shut ports that a range may have been delivered by: its own edge ports, or else any.
     pub fn shut_for(&self, range: KeyRange, network: &Network) -> Vec<(Name, Name)> {
-        let mut own = Vec::from_iter(self.shut.iter().filter(|it| it.2.within(range).next().is_some()));
+        let mut own =
+            Vec::from_iter(self.shut.iter().filter(|it| it.2.within(range).next().is_some()));
         if own.is_empty() {
             own.extend(&self.shut);
         }
@@ -309,7 +311,12 @@ impl Switches {
             self.tables.entry(switch).or_default();
             let reach = self.reach(switch, step, beside.contains(&switch), is_expecting);
             let down = self.tables[&switch].down.clone();
-            (switch, self.routes(switch, &reach.routes), self.filters(switch, &reach), (reach, down))
+            (
+                switch,
+                self.routes(switch, &reach.routes),
+                self.filters(switch, &reach),
+                (reach, down),
+            )
         };
         let before = Vec::from_iter(all.into_iter().map(look));
         let mut ways = self.edge_routes(step, is_expecting);
@@ -324,7 +331,7 @@ impl Switches {
             let down = &self.tables[&switch].down;
             moves.opened.extend(was_down.difference(down).map(|it| (switch, it.clone())));
             for port in down.difference(&was_down) {
-                let own = ways.remove(&(switch, port.as_str())).unwrap_or_default();
+                let own = ways.remove(&(switch, port.clone())).unwrap_or_default();
                 moves.shut.push((switch, port.clone(), own.into_iter().collect()));
             }
             for (range, before, after) in differences(&routes, &self.routes(switch, &reach.routes))
@@ -346,14 +353,27 @@ impl Switches {
         moves
     }
 
-    /// The routes that lead out of each edge port of the switches where a step with an `expect` shuts some.
-    fn edge_routes<'a>(&self, step: &'a Step, is_expecting: bool) -> BTreeMap<(SwitchId, &'a str), Vec<KeyRange>> {
+    /// The routes that lead out of each edge port that a step with an `expect` shuts.
+    fn edge_routes(
+        &self,
+        step: &Step,
+        is_expecting: bool,
+    ) -> BTreeMap<(SwitchId, Name), Vec<KeyRange>> {
         let mut all = BTreeMap::<_, Vec<_>>::new();
         for (switch, op) in step.ops().filter(|_| is_expecting) {
-            if let Op::SetPort { port, up: false } = op && self.is_edge(switch, port) {
+            if let Op::SetPort { port, up: false } = op
+                && self.is_edge(switch, port)
+            {
                 let view = self.view(switch);
-                let own = view.tables.routes.iter().filter(|it| view.ports(it.1).is_some_and(|own| own.contains(port)));
-                all.insert((switch, port.as_str()), own.map(|(&(vrf, dst), _)| KeyRange::of(vrf, dst)).collect());
+                let own = view
+                    .tables
+                    .routes
+                    .iter()
+                    .filter(|it| view.ports(it.1).is_some_and(|own| own.contains(port)));
+                all.insert(
+                    (switch, port.clone()),
+                    own.map(|(&(vrf, dst), _)| KeyRange::of(vrf, dst)).collect(),
+                );
             }
         }
         all

@@ -198,10 +198,7 @@ impl Debts {
 
     /// What is still owed of the destinations that a step lost.
     pub fn owed_by(&self, step: Position) -> impl Iterator<Item = (VrfId, Prefix)> {
-        let own = self
-            .owed
-            .iter()
-            .filter(move |it| it.since.position == step && it.is_due());
+        let own = self.owed.iter().filter(move |it| it.since.position == step && it.is_due());
         own.flat_map(|it| &it.parts).map(|it| (it.vrf, it.dst))
     }
 

@@ -69,7 +69,7 @@ pub(super) async fn sweep(
     past.account.check_conditions(&all_claimed);
     past.account.settle(&mut engine, &claims, sweep.most_visits);
     let gains = past.gains(&claims, &claimed, network);
-    let (since_restore, owed) = (past.account.since_restore.take(), past.account.close());
+    let owed = past.account.close();
     // Nothing is due in a removed VRF, and no route to a loopback that is gone, until those are back.
     let (owed, dormant) = split(&owed, |it| match it.demand {
         Demand::RouteOn(_) => intersection(&it.scope(), &claimed),
@@ -80,7 +80,9 @@ pub(super) async fn sweep(
         let own = it.switch.as_ref().and_then(|it| claims.by_switch.get(&network.switch_id(it)?));
         match (it.ending, own) {
             (Ending::Lost, None) => Scope::default(),
-            (Ending::Lost, Some(own)) => difference(&intersection(&it.scope(), own), &claims.diverted),
+            (Ending::Lost, Some(own)) => {
+                difference(&intersection(&it.scope(), own), &claims.diverted)
+            }
             _ => it.scope(),
         }
     });
@@ -128,7 +130,6 @@ pub(super) async fn sweep(
         hidden,
         unused,
         losing,
-        since_restore,
         ..debts
     };
     debts.carry_inherited(&sweep.debts);
@@ -186,7 +187,6 @@ impl Past {
         let leaks = Leaks::new(sweep, (&said, claims), &scope);
         let mut switches = switches(sweep, source, window, leaks.scope()).await?;
         let (mut retiring, no_news) = (Vec::from_iter(&sweep.retiring), Said::default());
-        past.account.catch_up(&switches.network);
         for placed in window.steps() {
             let (position, step) = (placed.position, &*placed.step);
             for waiver in retiring.extract_if(.., |it| it.after < position) {

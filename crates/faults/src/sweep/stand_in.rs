@@ -6,8 +6,8 @@
 
 use hopcheck_engine::{Engine, MatchExcept};
 use hopcheck_model::{
-    Action, Change, Edit, Fault, Filter, Header, Match, Network, Op, Prefix, Scope, Seq,
-    Stage, Step, SwitchId,
+    Action, Change, Edit, Fault, Filter, Header, Match, Network, Op, Prefix, Scope, Seq, Stage,
+    Step, SwitchId,
 };
 
 use super::ranges::prefixes;

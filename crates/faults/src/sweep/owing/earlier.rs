@@ -14,7 +14,12 @@ const UNTIL_ADMITTED: u8 = 254;
 
 /// A record's debts as this release has them. The claims and the network are those of the sweep.
 pub(super) fn all_owed(debts: &Debts, (claims, network): (&Claims, &Network)) -> Vec<Owed> {
-    let since = Moment { position: debts.swept, or_before: true, unix_ms: debts.swept_ms, ..Moment::default() };
+    let since = Moment {
+        position: debts.swept,
+        or_before: true,
+        unix_ms: debts.swept_ms,
+        ..Moment::default()
+    };
     let new = |switch, fields, ending, scope: &Scope| {
         let all = scope.ranges().iter().copied().flat_map(prefixes);
         let parts = all.map(|(vrf, dst)| Part { vrf, dst, names: Names::only(dst) }).collect();
@@ -30,16 +35,21 @@ pub(super) fn all_owed(debts: &Debts, (claims, network): (&Claims, &Network)) ->
         }
     }
     for it in &debts.denied {
-        all.push(Owed { except: it.except.clone(), ..new(None, it.matching, Ending::Denied, &it.within) });
+        all.push(Owed {
+            except: it.except.clone(),
+            ..new(None, it.matching, Ending::Denied, &it.within)
+        });
     }
     for mut owed in debts.owed.iter().cloned() {
-        let holds = Vec::from_iter(owed.retired_by.extract_if(.., |it| it.length >= UNTIL_ADMITTED));
+        let holds =
+            Vec::from_iter(owed.retired_by.extract_if(.., |it| it.length >= UNTIL_ADMITTED));
         for hold in holds {
             match hold.length {
                 WHILE_DENIED => owed.ending = Ending::Denied,
                 _ => {
                     owed.shut = dead_ports(&hold.switch, claims, network);
-                    owed.ending = if owed.shut.is_empty() { Ending::Unproven } else { Ending::Lost };
+                    owed.ending =
+                        if owed.shut.is_empty() { Ending::Unproven } else { Ending::Lost };
                 }
             }
         }

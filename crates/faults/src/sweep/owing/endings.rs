@@ -91,7 +91,9 @@ impl Account {
     /// An unmodelled route pays only what the same switch owes for just its prefix.
     fn take_back(&mut self, switch: &Name, range: KeyRange, route: Prefix) {
         let is_its_own = |it: &Debt| {
-            it.switch.as_ref() == Some(switch) && it.names.claimed == route && it.condition.is_none()
+            it.switch.as_ref() == Some(switch)
+                && it.names.claimed == route
+                && it.condition.is_none()
         };
         for &part in self.deliveries(range, is_its_own).ranges() {
             self.pay(part, Fields::ALL);
@@ -100,7 +102,12 @@ impl Account {
     }
 
     /// Audits ask for no route to a declared loopback, so each switch owes those that it had.
-    pub(super) fn follow_loopbacks(&mut self, occasion: &Occasion, expected: &Scope, moved: &RouteMove) {
+    pub(super) fn follow_loopbacks(
+        &mut self,
+        occasion: &Occasion,
+        expected: &Scope,
+        moved: &RouteMove,
+    ) {
         let switch = occasion.network.switch(moved.switch);
         if moved.after.is_some() || !switch.present {
             let is_its_own = |it: &Debt| it.is_a_route && it.switch.as_ref() == Some(&switch.name);
@@ -162,17 +169,27 @@ impl Ender<'_> {
         let within = Scope::from_iter(self.expected.whole.within(range));
         if !within.ranges().is_empty() && self.moves.shut.is_empty() {
             let position = self.occasion.moment.position;
-            self.account.retired.push(Retired { position, fields: Match::ANY, length: 128, within });
+            self.account.retired.push(Retired {
+                position,
+                fields: Match::ANY,
+                length: 128,
+                within,
+            });
         }
     }
 
     fn take_the_engines_word(&mut self, except: &Scope) {
         let endings = [Some(Ending::Lost), Some(Ending::Denied), None];
         let all = endings.into_iter().zip(&self.occasion.said.ended);
-        for (ending, &Piece { range, fields, prefix }) in all.flat_map(|(it, own)| own.iter().map(move |own| (it, own))) {
+        for (ending, &Piece { range, fields, prefix }) in
+            all.flat_map(|(it, own)| own.iter().map(move |own| (it, own)))
+        {
             let names = self.names(range, prefix);
-            for (range, &names) in outside(range, except).into_iter().flat_map(|it| names.within(it)) {
-                let debt = |ending| Debt { ending, is_firm: true, ..self.occasion.debt(None, names) };
+            for (range, &names) in
+                outside(range, except).into_iter().flat_map(|it| names.within(it))
+            {
+                let debt =
+                    |ending| Debt { ending, is_firm: true, ..self.occasion.debt(None, names) };
                 self.end(range, fields, ending.map(debt).as_ref());
             }
         }
@@ -197,7 +214,9 @@ impl Ender<'_> {
                 continue;
             };
             // A leak or a default route is far wider than what it delivered.
-            if own.lost.length() > 0 && !moved.before.is_some_and(|it| matches!(it.handling, Handling::Leaks(_))) {
+            if own.lost.length() > 0
+                && !moved.before.is_some_and(|it| matches!(it.handling, Handling::Leaks(_)))
+            {
                 names.insert(part, own);
             }
         }
@@ -205,7 +224,8 @@ impl Ender<'_> {
     }
 
     fn debt_of(&self, moved: &RouteMove) -> Debt {
-        let mut debt = self.occasion.debt(Some(moved.switch), names_of(moved).expect("it had a route"));
+        let mut debt =
+            self.occasion.debt(Some(moved.switch), names_of(moved).expect("it had a route"));
         if moved.after.is_some_and(|it| it.handling == Handling::Denies) {
             debt.ending = Ending::Denied;
         }
@@ -216,7 +236,8 @@ impl Ender<'_> {
         let (Occasion { said, local, network, .. }, account) = (self.occasion, &mut *self.account);
         let others = account.declared_over((local, network), moved.switch, moved.range);
         let own = difference(&moved.range.into(), &others);
-        let beyond_links = intersection(&own, &self.occasion.beyond_links(moved).into_iter().collect());
+        let beyond_links =
+            intersection(&own, &self.occasion.beyond_links(moved).into_iter().collect());
         let switch = network.switch_name(moved.switch);
         for &range in own.ranges() {
             moved.before.iter().for_each(|it| account.hidden.handle_loss(range, it.prefix));
@@ -232,14 +253,23 @@ impl Ender<'_> {
             self.may_end(range, Fields::ALL, &debt);
         }
         // A safe step that sends them on has only moved them, and their new switch may well deny some.
-        debt.is_firm = !said.has_no_engine && (self.occasion.may_have_lost || !leads_on(moved.after, 0));
+        debt.is_firm =
+            !said.has_no_engine && (self.occasion.may_have_lost || !leads_on(moved.after, 0));
         let Some(answer) = answer else {
-            difference(&own, &beyond_links).ranges().iter().for_each(|&it| self.end(it, Fields::ALL, None));
-            return beyond_links.ranges().iter().for_each(|&it| self.give_up(switch, it, Fields::ALL, &debt));
+            difference(&own, &beyond_links)
+                .ranges()
+                .iter()
+                .for_each(|&it| self.end(it, Fields::ALL, None));
+            return beyond_links
+                .ranges()
+                .iter()
+                .for_each(|&it| self.give_up(switch, it, Fields::ALL, &debt));
         };
         let [pieces] = &answer.found;
         for piece in pieces.iter().filter(|it| it.range.intersection(&moved.range).is_some()) {
-            beyond_links.within(piece.range).for_each(|it| self.give_up(switch, it, piece.fields, &debt));
+            beyond_links
+                .within(piece.range)
+                .for_each(|it| self.give_up(switch, it, piece.fields, &debt));
         }
     }
 
@@ -272,7 +302,12 @@ impl Ender<'_> {
         let &Occasion { said, may_have_lost, witness, local, network, .. } = self.occasion;
         for moved in routes.iter().filter(|it| may_have_lost && !ends(it)) {
             let condition = match moved.before.map(|it| it.handling) {
-                _ if moved.after.is_some_and(|it| matches!(it.handling, Handling::Claims | Handling::Unmodelled)) => continue,
+                _ if moved.after.is_some_and(|it| {
+                    matches!(it.handling, Handling::Claims | Handling::Unmodelled)
+                }) =>
+                {
+                    continue;
+                }
                 Some(Handling::Leaks(vrf)) => Some(Condition::ClaimedIn(vrf)),
                 Some(Handling::Relays) => None,
                 _ => continue,
@@ -282,10 +317,16 @@ impl Ender<'_> {
                 said.unknown.within(range).for_each(|it| self.may_end(it, Fields::ALL, &debt));
             }
         }
-        for FilterMove { switch, before, .. } in self.moves.filters.iter().filter(|_| may_have_lost) {
-            let Some((filter, Some(Handling::Claims | Handling::Relays))) = before else { continue };
+        for FilterMove { switch, before, .. } in self.moves.filters.iter().filter(|_| may_have_lost)
+        {
+            let Some((filter, Some(Handling::Claims | Handling::Relays))) = before else {
+                continue;
+            };
             let names = Names::only(filter.matching.dst.expect("it names a prefix").enclosing());
-            let (fields, debt) = (self.account.sets.of(&filter.matching, &[]), self.occasion.debt(Some(*switch), names));
+            let (fields, debt) = (
+                self.account.sets.of(&filter.matching, &[]),
+                self.occasion.debt(Some(*switch), names),
+            );
             let own = intersection(&destinations(&filter.matching, network), &said.unknown);
             own.ranges().iter().for_each(|&it| self.may_end(it, fields, &debt));
         }

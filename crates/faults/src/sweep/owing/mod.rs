@@ -21,8 +21,8 @@ use std::sync::Arc;
 
 use hopcheck_engine::{FieldSets, Fields, MatchExcept};
 use hopcheck_model::{
-    Expect, Family, KeyRange, Kind, Local, LocalPrefixes, Match, Moment, Name, Network, Scope, Step,
-    SwitchId, VrfId,
+    Expect, Family, KeyRange, Kind, Local, LocalPrefixes, Match, Moment, Name, Network, Scope,
+    Step, SwitchId, VrfId,
 };
 
 use super::claims::{Claims, undeclared};
@@ -102,8 +102,20 @@ impl Account {
             intersection(all, scope).ranges().iter().for_each(|&it| own.insert(it, ()));
         }
         for owed in earlier::all_owed(debts, now) {
-            let Owed { since, switch, demand, except, ending, is_firm, retired_by, shut, is_adopted, parts } = owed;
-            let ranges = parts.iter().flat_map(|it| scope.within(it.range()).map(|own| (own, it.names)));
+            let Owed {
+                since,
+                switch,
+                demand,
+                except,
+                ending,
+                is_firm,
+                retired_by,
+                shut,
+                is_adopted,
+                parts,
+            } = owed;
+            let ranges =
+                parts.iter().flat_map(|it| scope.within(it.range()).map(|own| (own, it.names)));
             let ranges = Vec::from_iter(ranges);
             let Some(&(_, names)) = ranges.first() else { continue };
             let (fields, is_a_route) = match demand {
@@ -111,7 +123,18 @@ impl Account {
                 Demand::RouteOn(_) => (Fields::ALL, true),
             };
             let (since, condition) = (since.into(), None);
-            let debt = Debt { since, switch, is_a_route, ending, is_firm, names, retired_by, shut, is_adopted, condition };
+            let debt = Debt {
+                since,
+                switch,
+                is_a_route,
+                ending,
+                is_firm,
+                names,
+                retired_by,
+                shut,
+                is_adopted,
+                condition,
+            };
             for (range, names) in ranges {
                 account.owe(range, fields, &Debt { names, ..debt.clone() });
             }
@@ -120,9 +143,12 @@ impl Account {
     }
 
     pub fn close(mut self) -> Vec<Owed> {
-        let (mut all, mut known) = (BTreeMap::<_, Owed>::new(), BTreeMap::<(Fields, Family), _>::new());
+        let (mut all, mut known) =
+            (BTreeMap::<_, Owed>::new(), BTreeMap::<(Fields, Family), _>::new());
         for (range, own) in self.debts.iter() {
-            for ((fields, debt), (vrf, dst)) in own.iter().flat_map(|it| prefixes(*range).map(move |at| (it, at))) {
+            for ((fields, debt), (vrf, dst)) in
+                own.iter().flat_map(|it| prefixes(*range).map(move |at| (it, at)))
+            {
                 let matches: &Option<Vec<MatchExcept>> = known
                     .entry((*fields, dst.family()))
                     .or_insert_with(|| self.sets.matches(*fields, dst.family(), MOST_MATCHES));
@@ -192,7 +218,12 @@ impl Account {
     }
 
     /// For some headers, replaces each debt for which `alter` has an outcome, by that if it is a debt.
-    fn alter(&mut self, range: KeyRange, fields: Fields, alter: impl Fn(&Debt) -> Option<Option<Debt>>) {
+    fn alter(
+        &mut self,
+        range: KeyRange,
+        fields: Fields,
+        alter: impl Fn(&Debt) -> Option<Option<Debt>>,
+    ) {
         let mut altered = Vec::new();
         for (part, own) in self.debts.within(range) {
             let (mut new, mut is_altered) = (Vec::new(), false);
@@ -224,7 +255,9 @@ impl Account {
     /// The destinations of the deliveries that are owed, and meet a condition.
     fn deliveries(&self, range: KeyRange, is_meant: impl Fn(&Debt) -> bool) -> Scope {
         let all = self.debts.within(range);
-        all.filter(|(_, own)| own.iter().any(|(_, it)| !it.is_a_route && is_meant(it))).map(|it| it.0).collect()
+        all.filter(|(_, own)| own.iter().any(|(_, it)| !it.is_a_route && is_meant(it)))
+            .map(|it| it.0)
+            .collect()
     }
 
     /// The parts of a range that a switch has as a local prefix around what another has lost. Whatever it
@@ -245,7 +278,8 @@ impl Account {
                         && (debt.debtor() != Some(network.switch_name(switch))
                             || debt.switch.is_none() && it.is_link)
                         && it.dst.covers(lost)
-                        && (it.dst != lost || it.is_link && lost.length() + 2 < lost.family().width())
+                        && (it.dst != lost
+                            || it.is_link && lost.length() + 2 < lost.family().width())
                 };
                 let part = KeyRange::of(it.vrf, it.dst).intersection(&range);
                 all.extend(part.filter(|_| own.iter().any(is_around)));
@@ -311,7 +345,8 @@ impl Occasion<'_> {
 
     /// The black holes that it expects. A mask with gaps has no ranges, so it retires nothing.
     fn black_holes(&self) -> impl Iterator<Item = &Match> {
-        let all = self.expects.iter().filter(|it| it.kind == Kind::BlackHole).map(|it| &it.matching);
+        let all =
+            self.expects.iter().filter(|it| it.kind == Kind::BlackHole).map(|it| &it.matching);
         all.filter(|it| it.dst.is_none_or(|dst| dst.as_prefix().is_some()))
     }
 }

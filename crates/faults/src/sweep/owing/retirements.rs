@@ -24,15 +24,22 @@ impl Account {
 
     /// A later `expect` retires a debt if its change withdraws the destination: on the switch that
     /// owes it or was its home, or anywhere if it names no more than the route that was lost.
-    pub(super) fn withdraw(&mut self, occasion: &Occasion, moved: &RouteMove, is_meant: impl Fn(&Debt) -> bool) {
+    pub(super) fn withdraw(
+        &mut self,
+        occasion: &Occasion,
+        moved: &RouteMove,
+        is_meant: impl Fn(&Debt) -> bool,
+    ) {
         let length = moved.before.map_or(0, |it| it.prefix.length());
         if !moved.is_rerouted || leads_on(moved.after, length) {
             return;
         }
-        let (switch, position) = (occasion.network.switch_name(moved.switch), occasion.moment.position);
+        let (switch, position) =
+            (occasion.network.switch_name(moved.switch), occasion.moment.position);
         for matching in occasion.black_holes() {
             let named = matching.dst.map(|it| it.enclosing());
-            let within = intersection(&destinations(matching, occasion.network), &moved.range.into());
+            let within =
+                intersection(&destinations(matching, occasion.network), &moved.range.into());
             for &range in within.ranges() {
                 let fields = self.sets.of(matching, &[]);
                 self.alter(range, fields, |debt| {
@@ -49,7 +56,12 @@ impl Account {
                 });
             }
             if let Some(named) = named.filter(|_| !within.ranges().is_empty()) {
-                self.retired.push(Retired { position, fields: fields_of(matching), length: named.length(), within });
+                self.retired.push(Retired {
+                    position,
+                    fields: fields_of(matching),
+                    length: named.length(),
+                    within,
+                });
             }
         }
     }
@@ -57,7 +69,8 @@ impl Account {
     pub(super) fn end_retirements(&mut self, occasion: &Occasion, moved: &RouteMove) {
         let switch = occasion.network.switch_name(moved.switch);
         self.alter(moved.range, Fields::ALL, |debt| {
-            let is_back = |it: &Retirement| it.switch == *switch && leads_on(moved.after, it.length);
+            let is_back =
+                |it: &Retirement| it.switch == *switch && leads_on(moved.after, it.length);
             let place = debt.retired_by.iter().position(is_back)?;
             let mut debt = debt.clone();
             debt.retired_by.remove(place);
@@ -68,14 +81,17 @@ impl Account {
     /// What an expected shut ended is due from the step that opens one of its ports, unless that expects the loss.
     pub(super) fn end_shuts(&mut self, occasion: &Occasion, expected: &Expected, moves: &Moves) {
         for (switch, port) in &moves.opened {
-            let Some(port) = self.shut.take(&(occasion.network.switch_name(*switch).clone(), port.clone())) else {
+            let Some(port) =
+                self.shut.take(&(occasion.network.switch_name(*switch).clone(), port.clone()))
+            else {
                 continue;
             };
             for (range, &fields) in expected.fields.within(KeyRange::ALL) {
                 self.alter(range, fields, |it| it.shut.contains(&port).then_some(None));
             }
             self.alter(KeyRange::ALL, Fields::ALL, |it| {
-                let due = || Debt { since: occasion.moment.clone(), shut: Vec::new(), ..it.clone() };
+                let due =
+                    || Debt { since: occasion.moment.clone(), shut: Vec::new(), ..it.clone() };
                 it.shut.contains(&port).then(|| Some(due()))
             });
         }

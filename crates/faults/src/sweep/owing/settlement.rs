@@ -17,12 +17,18 @@ impl Account {
 
     /// The destinations whose claims [`Self::check_conditions`] has to know, beyond those that the shard has
     /// `claimed`. They also tell which of the `routes` are summaries.
-    pub fn claims_to_read(&self, routes: impl IntoIterator<Item = KeyRange>, claimed: &Scope) -> Scope {
+    pub fn claims_to_read(
+        &self,
+        routes: impl IntoIterator<Item = KeyRange>,
+        claimed: &Scope,
+    ) -> Scope {
         let (mut routes, mut leaked) = (Vec::from_iter(routes), Vec::new());
         for (range, debt, condition) in self.conditions() {
             match condition {
                 Condition::ClaimedIn(vrf) => leaked.push(in_vrf(range, vrf)),
-                Condition::NoSummary => routes.push(KeyRange::of(range.first.vrf, debt.names.claimed)),
+                Condition::NoSummary => {
+                    routes.push(KeyRange::of(range.first.vrf, debt.names.claimed))
+                }
             }
         }
         routes.retain(|&it| claimed.within(it).next().is_none());
@@ -37,9 +43,9 @@ impl Account {
                     let there = all_claimed.within(in_vrf(range, vrf));
                     outside(range, &there.map(|it| in_vrf(it, range.first.vrf)).collect())
                 }
-                Condition::NoSummary => {
-                    Vec::from_iter(all_claimed.touches(range.first.vrf, debt.names.claimed).then_some(range))
-                }
+                Condition::NoSummary => Vec::from_iter(
+                    all_claimed.touches(range.first.vrf, debt.names.claimed).then_some(range),
+                ),
             };
             parts.into_iter().map(move |it| (it, condition))
         });
@@ -62,7 +68,8 @@ impl Account {
                 });
                 let own = Scope::from_iter(own);
                 match engine.has_filters(switch) {
-                    true => self.pay_by(&own, (&mut visits, &mut used), |it| ask(engine, switch, &own, it)),
+                    true => self
+                        .pay_by(&own, (&mut visits, &mut used), |it| ask(engine, switch, &own, it)),
                     false => own.ranges().iter().for_each(|&it| self.pay(it, Fields::ALL)),
                 }
             }
@@ -75,15 +82,23 @@ impl Account {
         };
         visits = most_visits;
         for (&switch, relayed) in &claims.relayed {
-            let own = Scope::from_iter(relayed.ranges().iter().flat_map(|&it| self.deliveries(it, |_| true).ranges().to_vec()));
+            let own = Scope::from_iter(
+                relayed
+                    .ranges()
+                    .iter()
+                    .flat_map(|&it| self.deliveries(it, |_| true).ranges().to_vec()),
+            );
             let own = difference(&own, &union([&unmodelled, &claims.links_of(switch, &own)]));
-            self.pay_by(&own, (&mut visits, &mut used), |it| engine.delivered_near(switch, &own, it));
+            self.pay_by(&own, (&mut visits, &mut used), |it| {
+                engine.delivered_near(switch, &own, it)
+            });
         }
         let own = unpaid(self, &union([&claims.rewritten, &claims.diverting]));
         self.pay_by(&own, (&mut visits, &mut used), |it| engine.delivered(&own, it));
 
         let is_open = |it: &Debt| !it.is_firm || it.ending == Ending::Lost;
-        let used = intersection(&used.into_iter().collect(), &self.deliveries(KeyRange::ALL, is_open));
+        let used =
+            intersection(&used.into_iter().collect(), &self.deliveries(KeyRange::ALL, is_open));
         for &range in difference(&used, &with_a_loss(engine, &used)).ranges() {
             self.alter(range, Fields::ALL, |it| {
                 let denied = || Debt { ending: Ending::Denied, ..it.clone() };
@@ -121,7 +136,12 @@ impl Account {
         if routes.ranges().is_empty() {
             return;
         }
-        let wanted = union(claims.by_switch.values().chain([&self.deliveries(KeyRange::ALL, |it| it.ending != Ending::Waived)]));
+        let wanted = union(
+            claims
+                .by_switch
+                .values()
+                .chain([&self.deliveries(KeyRange::ALL, |it| it.ending != Ending::Waived)]),
+        );
         for (vrf, dst) in difference(&routes, &wanted).ranges().iter().copied().flat_map(prefixes) {
             if claims.local.overlapping(vrf, dst).all(|it| it.is_link) {
                 self.alter(KeyRange::of(vrf, dst), Fields::ALL, |it| it.is_a_route.then_some(None));
