@@ -170,15 +170,19 @@ pub struct Fault {
     pub witness: Violation,
     /// Names the root cause in words that don't depend on where shards are cut or on the witness.
     pub cause: String,
-    /// How many prefixes it affects, if that is more than the witness lists.
+    /// At most how many prefixes it affects, in all VRFs, if the witness doesn't list them all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub prefixes: Option<u64>,
+    /// A list names a prefix once for all VRFs. So a shard's whole list says how many more it stands for, in
+    /// case it is merged with one that is cut short.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub repeats: u64,
 }
 json_even_in_binary!(Fault);
 
 impl Fault {
     pub fn new(witness: Violation, cause: String) -> Fault {
-        Fault { witness, cause, prefixes: None }
+        Fault { witness, cause, prefixes: None, repeats: 0 }
     }
 
     pub fn prefix_count(&self) -> u64 {
@@ -187,16 +191,24 @@ impl Fault {
 
     /// Joins shards' audits into one line for each root cause, in a fixed order.
     pub fn merge(faults: impl IntoIterator<Item = Fault>) -> Vec<Fault> {
+        let mut faults = Self::merge_some(faults);
+        faults.iter_mut().for_each(|it| it.repeats = 0);
+        faults
+    }
+
+    /// The same for what is yet to be merged with other shards'.
+    pub fn merge_some(faults: impl IntoIterator<Item = Fault>) -> Vec<Fault> {
         let mut faults: Vec<Fault> = faults.into_iter().collect();
         faults.sort_by(|a, b| (a.witness.topic(), &a.cause).cmp(&(b.witness.topic(), &b.cause)));
         faults.dedup_by(|later, kept| {
             let same = later.cause == kept.cause && later.witness.topic() == kept.witness.topic();
             if same {
-                let sum = || kept.prefix_count() + later.prefix_count();
-                kept.prefixes = kept.prefixes.or(later.prefixes).is_some().then(sum);
+                let sum = kept.prefix_count() + kept.repeats + later.prefix_count() + later.repeats;
+                kept.prefixes = kept.prefixes.or(later.prefixes).map(|_| sum);
                 let known = &mut kept.witness.addresses;
                 let known_set: foldhash::HashSet<String> = known.iter().cloned().collect();
                 known.extend(later.witness.addresses.drain(..).filter(|a| !known_set.contains(a)));
+                kept.repeats = sum - kept.prefix_count();
             }
             same
         });

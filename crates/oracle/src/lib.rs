@@ -381,7 +381,7 @@ impl Oracle {
         }
         let faults = causes.into_par_iter().filter_map(|(cause, (finding, header))| {
             let witness = effort.witness([&self.cut; 2], &finding, &header)?;
-            Some(Fault { prefixes: None, witness, cause })
+            Some(Fault::new(witness, cause))
         });
         Fault::merge(faults.collect::<Vec<_>>())
     }

@@ -167,11 +167,17 @@ impl Causes {
                 };
                 witness.addresses.extend((!witness.addresses.contains(&words)).then_some(words));
             }
+            let unlisted = parts.len().saturating_sub(witness.addresses.len());
+            let repeats = if is_cut_short { 0 } else { unlisted as u64 };
             let prefixes = is_cut_short.then(|| {
                 let count = upper_bound(tables, parts.into_keys(), &unsought);
                 count.max(witness.addresses.len() as u64 + 1)
             });
-            Fault { prefixes, ..Fault::new(witness, cause.describe(tables.network(Side::After))) }
+            Fault {
+                prefixes,
+                repeats,
+                ..Fault::new(witness, cause.describe(tables.network(Side::After)))
+            }
         })
     }
 }

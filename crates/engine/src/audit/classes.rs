@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_core::{Cause, Causes};
-use hopcheck_model::{Fault, Match, Stage};
+use hopcheck_model::{Fault, Match, Scope, Stage};
 use hopcheck_tables::{Probe, Shelf};
 
 use super::{Audit, Excuses, Standing, unfinished};
@@ -49,7 +49,9 @@ impl<'a> Auditor<'a> {
     }
 
     pub fn finish(self) -> Audit {
-        let faults = Fault::merge(self.known.into_faults(&self.plane.tables));
+        let faults = self.known.into_faults(&self.plane.tables);
+        let is_whole = *self.plane.scope() == Scope::everything();
+        let faults = if is_whole { Fault::merge(faults) } else { Fault::merge_some(faults) };
         Audit { faults, too_complex: self.too_complex }
     }
 

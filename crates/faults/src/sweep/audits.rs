@@ -326,7 +326,7 @@ fn has_room(fault: &Fault) -> bool {
 /// Gives the faults the destinations of `others` with their root causes.
 fn add_names(faults: &mut [Fault], others: &[Fault]) {
     let others = BTreeMap::from_iter(others.iter().map(|it| (&it.cause, it)));
-    for Fault { witness, cause, prefixes } in faults.iter_mut().filter(|it| has_room(it)) {
+    for Fault { witness, cause, prefixes, .. } in faults.iter_mut().filter(|it| has_room(it)) {
         let Some(other) = others.get(cause) else { continue };
         let (named, mut new) = (&mut witness.addresses, other.witness.addresses.clone());
         new.retain(|it| !named.contains(it));

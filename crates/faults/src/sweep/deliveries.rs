@@ -23,7 +23,7 @@ use super::claims::{Claims, Handling, diverts};
 use super::headers::fields_of;
 use super::moves::{Moves, Route};
 use super::owing::Occasion;
-use super::ranges::{RangeMap, destinations, difference, intersection, prefixes, union};
+use super::ranges::{RangeMap, destinations, difference, intersection, outside, prefixes, union};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
 use super::{Sweep, stand_in};
 use crate::probes::listed_prefixes;
@@ -187,8 +187,9 @@ impl Nominations {
         let relayed = scopes(std::mem::take(&mut self.relayed));
         let homes = Homes::new(claims, [&ended, &relayed], sweep.most_visits);
         let relayed = union(relayed.values());
+        let covered = self.covered(claims);
         let (indirect, guarded) = self.indirect(now, (claims, &ended), &relayed);
-        let indirect = intersection(&indirect, scope);
+        let indirect = intersection(&union([&indirect, &covered]), scope);
 
         // A safe step can only finish what others began.
         let touched =
@@ -252,6 +253,7 @@ impl Nominations {
                 likely,
             },
             engine,
+            covered: intersection(&covered, &watched),
             watched,
             inquiry: Inquiry::default(),
             visits: [sweep.most_visits; 2],
@@ -306,6 +308,14 @@ impl Nominations {
         !is_empty(&unknown)
     }
 
+    /// What is rewritten inside some local prefix, and so seems to be delivered whatever happens.
+    fn covered(&self, claims: &Claims) -> Scope {
+        let rewriting = claims.relays.keys().chain(&self.rewriting).flat_map(|&it| prefixes(it));
+        let is_covered =
+            |&(vrf, dst): &_| claims.local.overlapping(vrf, dst).any(|it| it.dst.covers(dst));
+        rewriting.filter(is_covered).map(|(vrf, dst)| KeyRange::of(vrf, dst)).collect()
+    }
+
     /// The destinations whose delivery any switch on their way can end: what is rewritten or diverted, and
     /// the claims of a switch that may deny its own packets. Then just those claims.
     fn indirect(
@@ -317,11 +327,6 @@ impl Nominations {
         let rewritten = union([&claims.rewritten, relayed]);
         let plain = difference(&union(claims.by_switch.values()), &claims.diverted);
         let mut all = vec![difference(&union([&claims.diverting, &rewritten]), &plain)];
-        // These only seem to be claimed, since they lie in some local prefix.
-        let rewriting = claims.relays.keys().chain(&self.rewriting).flat_map(|&it| prefixes(it));
-        let is_covered =
-            |&(vrf, dst): &_| claims.local.overlapping(vrf, dst).any(|it| it.dst.covers(dst));
-        all.push(rewriting.filter(is_covered).map(|(vrf, dst)| KeyRange::of(vrf, dst)).collect());
         let mut guarded = Vec::new();
         let standing = claims.by_switch.iter().map(|it| (it, false));
         let former = ended.iter().map(|it| (it, self.refiltered.contains(it.0)));
@@ -395,6 +400,8 @@ struct Replay<'a> {
     engine: Engine,
     /// The indirect destinations that are asked about.
     watched: Scope,
+    /// Those of them inside some local prefix.
+    covered: Scope,
     inquiry: Inquiry,
     /// Safe steps have the second, or a wave of them could leave none for the others.
     visits: [usize; 2],
@@ -417,7 +424,7 @@ struct Doubts<'a> {
 
 impl Replay<'_> {
     fn apply(&mut self, step: &Step, own: Option<Nomination>, is_expecting: bool) -> Said {
-        let Self { engine, watched, inquiry, visits, doubts, is_unsure } = self;
+        let Self { engine, watched, covered, inquiry, visits, doubts, is_unsure } = self;
         let (class, own) = (usize::from(own.is_none() && !is_expecting), own.unwrap_or_default());
         let (mut said, mut wholly) = (Said::default(), Vec::<KeyRange>::new());
         inquiry.visits = visits[class];
@@ -444,8 +451,21 @@ impl Replay<'_> {
             engine.apply(step);
             said.unknown = part;
         } else {
+            let covered = intersection(covered, &part);
+            let before = (!is_empty(&covered)).then(|| engine.delivered(&covered, inquiry));
             Bounded { found: said.ended, unknown: said.unknown } =
                 engine.apply_ending(step, &part, inquiry);
+            if let Some(Bounded { found: [before], unknown }) = before {
+                let after = engine.delivered(&before.iter().map(|it| it.range).collect(), inquiry);
+                let left = after.found[0].iter().map(|it| it.range).collect();
+                said.unknown = union([&said.unknown, &unknown, &after.unknown]);
+                let left = union([&left, &after.unknown]);
+                for it in before {
+                    said.ended[0].extend(
+                        outside(it.range, &left).into_iter().map(|range| Piece { range, ..it }),
+                    );
+                }
+            }
             doubts.handle_answer(&said);
         }
         visits[class] = inquiry.visits;

@@ -448,7 +448,7 @@ impl Found {
             let key = (origin, kind, intent.cloned());
             if let Some(known) = merged.remove(&key) {
                 found.fault.cause.clone_from(&known.fault.cause);
-                found.fault = Fault::merge([known.fault, found.fault]).remove(0);
+                found.fault = Fault::merge_some([known.fault, found.fault]).remove(0);
                 found.is_mild &= known.is_mild;
                 if let (Origin::Gained(_, own), Origin::Gained(_, other)) =
                     (&mut found.origin, &known.origin)
@@ -458,6 +458,7 @@ impl Found {
             }
             merged.insert(key, found);
         }
+        merged.values_mut().for_each(|it| it.fault.repeats = 0);
         merged.into_values().collect()
     }
 }

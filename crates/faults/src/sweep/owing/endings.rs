@@ -284,7 +284,9 @@ impl Ender<'_> {
     /// retired prefix inside it.
     fn end_unmodelled(&mut self, moved: &RouteMove) {
         let mut debt = self.debt_of(moved);
-        if moved.before.is_some_and(|it| it.handling == Handling::Unused) {
+        let before = moved.before.expect("it was unmodelled");
+        // A route that leads on may only spell out what the unmodelled one did.
+        if before.handling == Handling::Unused || leads_on(moved.after, before.prefix.length()) {
             debt.condition = Some(Condition::NoSummary);
         }
         for range in self.occasion.beyond_links(moved) {

@@ -57,7 +57,7 @@ struct Debt {
 enum Condition {
     /// It was leaked to this VRF, and is owed only as far as that has a claim for it.
     ClaimedIn(VrfId),
-    /// It was unused until its route was unmodelled, and it isn't owed if that is a summary.
+    /// It may never have been in use under its unmodelled route, and isn't owed if that is a summary.
     NoSummary,
 }
 

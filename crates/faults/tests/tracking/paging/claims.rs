@@ -155,7 +155,7 @@ fn a_removed_switch_owes_its_prefixes_unless_the_edit_itself_expected_that() {
 }
 
 #[test]
-fn a_summary_that_stood_in_for_an_unmodelled_one_leaves_nothing_owed() {
+fn a_null_route_in_the_place_of_an_unmodelled_one_pages_even_for_a_summary() {
     let whole = "10.9.0.0/16";
     for (is_unmodelled, is_a_summary) in
         [(true, true), (true, false), (false, true), (false, false)]
@@ -175,7 +175,11 @@ fn a_summary_that_stood_in_for_an_unmodelled_one_leaves_nothing_owed() {
         let known =
             vec![route(whole, "discard".into()), json!({"op": "delete_unmodelled", "id": "u"})];
         scene.world.submit("spine1", known);
-        assert_eq!(scene.settle(), usize::from(!(is_unmodelled && is_a_summary)));
+        assert_eq!(scene.settle(), 1, "{is_unmodelled} {is_a_summary}");
+        scene.waive(whole);
+        assert_eq!(scene.settle(), 0);
+        scene.world.waivers.clear();
+        assert_eq!(scene.settle(), 0);
     }
 }
 

@@ -76,7 +76,8 @@ fn packets_that_were_lost_and_denied_all_along_stay_silent_under_a_new_deny() {
         (json!({"dst": fenced}), deny(json!({"dst": ALL}))),
     ] {
         let mut scene = with_subnets(&subnets);
-        scene.world.submit("tor2", vec![filter("unused", unused.clone(), "deny".into())]);
+        let fence = vec![filter("unused", unused.clone(), "deny".into())];
+        scene.world.submit_with_expect("tor2", fence, unused.clone());
         scene.world.submit("tor1", vec![filter("unused", unused.clone(), "discard".into())]);
         assert_eq!(scene.settle(), 0);
         let dead = filter("dead", json!({"dst": lost, "dport": 80}), json!({"ports": []}));
@@ -84,18 +85,19 @@ fn packets_that_were_lost_and_denied_all_along_stay_silent_under_a_new_deny() {
         scene.world.submit("tor2", news);
         assert_ne!(scene.settle(), 0, "port 80 is lost");
         scene.world.submit("tor1", vec![unfilter("dead")]);
-        assert_eq!(scene.settle(), 0, "{unused} was never delivered");
+        assert_eq!(scene.settle(), 0, "{unused} was given up");
     }
 }
 
 #[test]
-fn a_subnet_that_is_fenced_off_and_then_unrouted_is_silent_during_an_outage_of_many_others() {
+fn a_subnet_that_is_retired_by_a_deny_and_then_unrouted_is_silent_during_an_outage_of_many_others()
+{
     let subnets = subnets(41);
     let (fenced, lost) = subnets.split_last().unwrap();
     let mut scene = with_subnets(&subnets);
     scene.world.submit("tor1", lost.iter().map(|it| route(it, json!({"ports": []}))).collect());
     assert_eq!(scene.settle(), 1);
-    scene.world.submit("tor2", deny(json!({"dst": fenced})));
+    scene.world.submit_with_expect("tor2", deny(json!({"dst": fenced})), json!({"dst": fenced}));
     scene.world.submit("tor1", vec![route(fenced, "discard".into())]);
     assert_eq!(scene.settle(), 1);
 }

@@ -1,6 +1,6 @@
 //! An ACL hides no loss of an address that was delivered, and makes none of one that wasn't.
 
-use hopcheck_model::Kind;
+use hopcheck_model::{Key, Kind, Prefix};
 use serde_json::{Value, json};
 
 use super::fabric::{AGGREGATE, Fabric, LEAVES, Play, RACKS, SPINES, VIP, expect, via};
@@ -49,16 +49,19 @@ fn unless_its_loss_was_expected() {
 }
 
 #[test]
-fn routes_that_are_lost_behind_a_deny_page_once_it_is_lifted() {
-    Fabric::new().play(|play| {
-        play.change("leaf1", [fence(RACKS[0])]);
-        play.withdraw_everywhere(RACKS[0]);
-        play.assert_silent();
-        play.scene.leader.fail_over();
-        play.change("leaf1", [unfilter("fence")]);
-        play.assert_pages(RACKS[0]);
-        play.mend();
-    });
+fn routes_that_are_lost_behind_a_deny_page_whether_or_not_it_is_lifted() {
+    for deny in [fence(RACKS[0]), route(RACKS[0], "deny".into())] {
+        Fabric::new().play(|play| {
+            play.change("leaf1", [deny.clone()]);
+            play.assert_silent();
+            play.scene.leader.fail_over();
+            withdraw_elsewhere(play);
+            play.assert_pages(RACKS[0]);
+            play.change("leaf1", [unfilter("fence"), unroute(RACKS[0])]);
+            play.assert_pages(RACKS[0]);
+            play.mend();
+        });
+    }
 }
 
 #[test]
@@ -70,7 +73,7 @@ fn so_does_a_translation_unless_it_was_retired() {
                 play.mean("leaf2", [unroute(VIP)], expect(Kind::BlackHole, VIP));
             }
             play.withdraw_everywhere(VIP);
-            play.assert_silent();
+            assert_eq!(play.pages_for(VIP).is_empty(), is_meant);
             play.change("leaf2", [unfilter("fence")]);
             assert_eq!(play.pages_for(VIP).is_empty(), is_meant);
             play.mend();
@@ -79,14 +82,32 @@ fn so_does_a_translation_unless_it_was_retired() {
 }
 
 #[test]
-#[should_panic(expected = "203.0.113.7/32: {}")]
-fn known_issue_so_does_one_that_goes_while_its_server_is_denied() {
-    Fabric::new().with_vip().play(|play| {
-        play.change("leaf1", [fence(RACKS[0])]);
-        play.withdraw_everywhere(VIP);
-        play.change("leaf1", [unfilter("fence")]);
-        play.assert_pages(VIP);
-    });
+fn so_does_one_that_goes_while_its_server_is_denied() {
+    let mut web = filter("fence", json!({"dport": 443}), "deny".into());
+    web["priority"] = 50.into();
+    for (fabric, switches, deny) in [
+        (Fabric::new(), &LEAVES[..1], fence(RACKS[0])),
+        (Fabric::new(), &SPINES[..], fence(RACKS[0])),
+        (firewalled(), &LEAVES[..1], web.clone()),
+        (firewalled(), &SPINES[..], web),
+    ] {
+        for cut in [None, Some("128.0.0.0")] {
+            fabric.clone().with_vip().play(|play| {
+                play.scene.leader.cuts.extend(cut.map(key_of));
+                switches.iter().for_each(|it| _ = play.change(it, [deny.clone()]));
+                play.assert_silent();
+                play.withdraw_everywhere(VIP);
+                switches.iter().for_each(|it| _ = play.change(it, [unfilter("fence")]));
+                play.assert_pages(VIP);
+                play.mend();
+            });
+        }
+    }
+}
+
+fn key_of(address: &str) -> Key {
+    let dst: Prefix = address.parse().unwrap();
+    Key { family: dst.family(), dst: dst.bits(), ..Key::MIN }
 }
 
 #[test]
@@ -107,7 +128,7 @@ fn but_not_if_they_never_delivered_or_were_retired() {
         play.change("leaf2", [fence(RACKS[1])]);
         play.change("leaf3", [fence(RACKS[2])]);
         play.mean("leaf2", [unroute(RACKS[1])], expect(Kind::BlackHole, RACKS[1]));
-        play.change("leaf3", [route(RACKS[2], "deny".into())]);
+        play.mean("leaf3", [route(RACKS[2], "deny".into())], expect(Kind::BlackHole, RACKS[2]));
         RACKS.iter().for_each(|it| play.withdraw_everywhere(it));
         LEAVES.iter().for_each(|it| _ = play.change(it, [unfilter("fence")]));
         play.assert_silent();
@@ -147,25 +168,32 @@ fn a_translated_address_stays_owed_however_many_sources_its_server_blocks() {
 }
 
 #[test]
-fn a_route_that_denies_retires_what_had_an_outage_before() {
-    let back = [port("h1", true), vec![fence(RACKS[0])]].concat();
-    for (dst, home, between) in [(VIP, "leaf2", vec![]), (RACKS[0], "leaf1", back)] {
+fn a_route_that_denies_retires_an_address_only_with_an_expect() {
+    for (dst, home, is_meant) in
+        [false, true].into_iter().flat_map(|it| [(VIP, "leaf2", it), (RACKS[0], "leaf1", it)])
+    {
         let fabric = if dst == VIP { Fabric::new().with_vip() } else { Fabric::new() };
-        fabric.play(|play| {
-            play.change("leaf1", port("h1", false));
-            play.change("leaf1", between.clone());
-            play.change(home, [route(dst, "deny".into())]);
-            play.change("leaf1", port("h1", true));
-            for other in LEAVES.iter().chain(&SPINES).filter(|it| **it != home) {
-                assert!(play.change(other, [unroute(dst)]).is_safe());
-            }
-            assert_eq!(play.pages_for(dst), [""; 0]);
-        });
+        for has_an_outage in [false, true] {
+            fabric.play(|play| {
+                play.change("leaf1", port("h1", !has_an_outage));
+                let deny = [route(dst, "deny".into())];
+                match is_meant {
+                    true => play.mean(home, deny, expect(Kind::BlackHole, dst)),
+                    false => _ = play.change(home, deny),
+                }
+                play.change("leaf1", port("h1", true));
+                play.assert_silent();
+                for other in LEAVES.iter().chain(&SPINES).filter(|it| **it != home) {
+                    assert!(play.change(other, [unroute(dst)]).is_safe());
+                }
+                assert_eq!(play.pages_for(dst).is_empty(), is_meant, "{dst} {has_an_outage}");
+            });
+        }
     }
 }
 
 #[test]
-fn but_no_loss_that_still_stands() {
+fn so_it_ends_the_page_of_no_loss_that_still_stands() {
     Fabric::new().play(|play| {
         play.change("leaf1", port("h1", false));
         play.change("spine1", [unroute(RACKS[0])]);
@@ -186,7 +214,6 @@ fn no_other_deny_stands_in_for_a_fence_that_is_lifted() {
         Fabric::new().and("leaf1", ours).and("leaf1", other).play(|play| {
             play.change("leaf1", [fence(RACKS[0])]);
             play.withdraw_everywhere(RACKS[0]);
-            play.assert_silent();
             play.change("leaf1", [unfilter("fence")]);
             play.assert_pages(RACKS[0]);
         });
@@ -194,12 +221,11 @@ fn no_other_deny_stands_in_for_a_fence_that_is_lifted() {
 }
 
 #[test]
-fn routes_have_their_time_to_come_back_after_a_fence_is_lifted() {
+fn a_loss_behind_an_old_deny_has_its_time_to_converge() {
     Fabric::new().play(|play| {
         play.change("leaf1", [fence(RACKS[0])]);
-        play.withdraw_everywhere(RACKS[0]);
         play.assert_silent();
-        play.scene.world.submit("leaf1", vec![unfilter("fence")]);
+        play.scene.world.submit("spine1", vec![unroute(RACKS[0])]);
         play.scene.round();
         assert_eq!(play.scene.leader.paged.len(), 0);
         play.assert_pages(RACKS[0]);
@@ -237,7 +263,7 @@ fn withdraw_elsewhere(play: &mut Play) {
 }
 
 #[test]
-fn or_behind_a_deny_once_that_is_lifted() {
+fn or_behind_a_deny() {
     for is_lifted_first in [false, true] {
         firewalled().play(|play| {
             let mut deny = fence(RACKS[0]);
@@ -245,7 +271,7 @@ fn or_behind_a_deny_once_that_is_lifted() {
             play.change("leaf1", [deny]);
             if !is_lifted_first {
                 withdraw_elsewhere(play);
-                play.assert_silent();
+                play.assert_pages(RACKS[0]);
             }
             play.change("leaf1", [unfilter("fence")]);
             withdraw_elsewhere(play);
@@ -311,14 +337,90 @@ fn nor_do_other_switches_denies() {
 }
 
 #[test]
-fn the_change_that_lifts_a_deny_can_retire_what_went_behind_it() {
+fn a_deny_with_an_expect_retires_what_it_ends() {
     Fabric::new().play(|play| {
-        play.change("leaf1", [fence(RACKS[0])]);
+        play.mean("leaf1", [fence(RACKS[0])], expect(Kind::BlackHole, AGGREGATE));
         play.change("leaf2", [fence(RACKS[1])]);
         RACKS[..2].iter().for_each(|it| play.withdraw_everywhere(it));
-        play.mean("leaf1", [unfilter("fence")], expect(Kind::BlackHole, AGGREGATE));
-        play.assert_silent();
-        play.change("leaf2", [unfilter("fence")]);
         play.assert_pages(RACKS[1]);
+        assert_eq!(play.pages_for(RACKS[0]), [""; 0]);
+    });
+}
+
+#[test]
+fn a_firewalled_rack_that_goes_behind_an_expected_shut_is_silent_until_an_uplink_is_back() {
+    let set = |up| [port("up1", up), port("up2", up)].concat();
+    firewalled().play(|play| {
+        play.mean("leaf1", set(false), expect(Kind::BlackHole, AGGREGATE));
+        play.withdraw_everywhere(RACKS[0]);
+        play.assert_silent();
+        play.scene.leader.fail_over();
+        play.change("leaf1", set(true));
+        play.assert_pages(RACKS[0]);
+        play.mend();
+    });
+}
+
+#[test]
+fn of_racks_that_were_shut_together_only_that_of_the_opened_port_falls_due() {
+    let other = "10.1.9.0/24";
+    Fabric::new().with("leaf1", via(other, &["h2"])).play(|play| {
+        let shut = [port("h1", false), port("h2", false)].concat();
+        play.mean("leaf1", shut, expect(Kind::BlackHole, AGGREGATE));
+        [RACKS[0], other].iter().for_each(|it| play.withdraw_everywhere(it));
+        play.assert_silent();
+        play.change("leaf1", port("h2", true));
+        play.assert_pages(other);
+        assert_eq!(play.pages_for(RACKS[0]), [""; 0]);
+    });
+}
+
+#[test]
+fn a_port_that_a_firewall_always_denied_is_not_critical_once_an_outage_is_over() {
+    firewalled().play(|play| {
+        play.change("leaf1", port("h1", false));
+        play.change(
+            "spine1",
+            [filter("http", json!({"dst": RACKS[0], "dport": 80}), "discard".into())],
+        );
+        play.assert_pages(RACKS[0]);
+        play.change("leaf1", port("h1", true));
+        play.assert_silent();
+        play.withdraw_everywhere(RACKS[0]);
+        play.assert_pages(RACKS[0]);
+        play.mend();
+    });
+}
+
+#[test]
+fn nor_is_one_of_many_denied_sources_of_a_translated_address() {
+    with_blocked_sources(300).play(|play| {
+        play.change("leaf1", port("h1", false));
+        play.assert_pages(VIP);
+        play.change("leaf1", port("h1", true));
+        play.change(
+            "spine1",
+            [filter("drop", json!({"src": "25.7.3.1", "dst": VIP}), "discard".into())],
+        );
+        assert_eq!(play.pages_for(VIP), [""; 0]);
+    });
+}
+
+#[test]
+fn a_translated_address_stays_owed_beside_many_dropped_sources() {
+    let fabric = (0..300).fold(Fabric::new().with_vip(), |fabric, it| {
+        let src = format!("{}.{}.3.{}", 20 + it * 5 % 200, it * 7 % 256, it % 256);
+        fabric.and("leaf2", filter(&src, json!({"dst": VIP, "src": src}), "discard".into()))
+    });
+    fabric.play(|play| {
+        play.change("leaf1", port("h1", false));
+        play.withdraw_everywhere(VIP);
+        play.change("leaf1", port("h1", true));
+        play.assert_pages(VIP);
+        assert!(!play.scene.leader.is_unchecked);
+        play.change("leaf2", [route(VIP, json!({"set": {"dst": "10.1.1.5"}}))]);
+        SPINES.iter().for_each(|it| _ = play.change(it, [via(VIP, &["d2"])]));
+        [LEAVES[0], LEAVES[2]].iter().for_each(|it| _ = play.change(it, [via(VIP, &["up1"])]));
+        assert_eq!(play.pages_for(VIP), [""; 0]);
     });
 }

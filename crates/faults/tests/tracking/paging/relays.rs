@@ -31,6 +31,25 @@ fn a_rack_that_is_retired_is_so_in_a_vrf_that_leaks_to_it() {
 }
 
 #[test]
+fn a_route_that_denies_retires_it_there_just_if_it_does_at_home() {
+    for is_meant in [false, true] {
+        leaking(AGGREGATE, &LEAVES).play(|play| {
+            play.scene.leader.cuts = vec![Key { vrf: VrfId(1), ..Key::MIN }];
+            play.change("leaf1", port("h1", false));
+            let deny = [route(RACKS[0], "deny".into())];
+            match is_meant {
+                true => play.mean("leaf1", deny, expect(Kind::BlackHole, RACKS[0])),
+                false => _ = play.change("leaf1", deny),
+            }
+            play.assert_silent();
+            let others = SPINES.iter().chain(&LEAVES[1..]);
+            others.for_each(|it| _ = play.change(it, [unroute(RACKS[0])]));
+            assert_eq!(play.scene.settle() == 0, is_meant);
+        });
+    }
+}
+
+#[test]
 fn unless_the_expect_leaves_that_vrf_out() {
     leaking(AGGREGATE, &LEAVES).play(|play| {
         play.change("leaf1", port("h1", false));

@@ -236,13 +236,15 @@ fn bare() -> Scene {
 }
 
 #[test]
-fn an_aggregate_that_is_modelled_at_last_loses_nothing_and_hides_no_loss() {
+fn an_aggregate_that_is_modelled_at_last_is_lost_only_to_a_null_route_and_hides_no_loss() {
     for switch in ["tor1", "spine1"] {
         let others = SWITCHES.into_iter().rev().filter(|it| *it != switch);
         let others = others.flat_map(|it| on(it, vec![aggregate(it)])).collect();
         let start = [on(switch, unmodel(AGGREGATE)), others].concat();
         let end = on(switch, model(aggregate(switch)));
-        assert_paged(&after(bare, &[start.clone(), end.clone()]), &[]);
+        for scene in after(bare, &[start.clone(), end.clone()]) {
+            assert_eq!(scene.leader.paged.is_empty(), switch == "tor1");
+        }
         let loss = [by_port(RACK, "h"), unroute(RACK)].map(|it| on("tor2", vec![it])).concat();
         for scene in after(bare, &[start, loss, end]) {
             assert!(scene.leader.paged("destinations").iter().any(|it| it.contains(RACK)));
