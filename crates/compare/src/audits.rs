@@ -100,7 +100,7 @@ impl TrueCauses {
             !keys.is_empty()
         });
         for fault in faults.iter().filter(|it| it.witness.intent.is_none()) {
-            let Fault { cause, witness, prefixes } = fault;
+            let Fault { cause, witness, prefixes, .. } = fault;
             let keys = truth.remove(cause).ok_or(format!("the audit adds the cause {cause:?}"))?;
             self.check_addresses(fault, &keys, are_exact).map_err(|problem| {
                 format!("{cause:?} lists {:?} of {prefixes:?}, but {problem}", witness.addresses)
