@@ -118,7 +118,7 @@ impl Owed {
     /// All but its destinations.
     pub fn key(&self) -> impl Ord + use<> {
         let Self { since, switch, demand, except, ending, is_firm, retired_by, shut, .. } = self;
-        let terms = (*ending, retired_by.clone(), shut.clone());
+        let terms = (*ending, self.is_adopted, retired_by.clone(), shut.clone());
         // What is kept whole comes first, or it would take the place of the others when it is read.
         (*is_firm, step_of(since), switch.clone(), demand.clone(), except.clone(), terms)
     }
@@ -182,13 +182,6 @@ impl Debts {
             let demand = Demand::Delivery(fields_of(&only(shown)));
             self.owed.push(Owed { switch: None, ..Owed::new(since.clone(), demand, vec![part]) });
         }
-    }
-
-    /// What is owed and not retired, with the name of its VRF.
-    pub(crate) fn due(&self) -> impl Iterator<Item = (&Name, Prefix, &Moment)> {
-        let due = self.owed.iter().filter(|it| it.is_due());
-        let parts = due.flat_map(|it| it.parts.iter().map(move |part| (part, &it.since)));
-        parts.filter_map(|(part, since)| Some((self.vrfs.get(part.vrf.index())?, part.dst, since)))
     }
 
     /// The step that lost the header's destination, if that is owed.

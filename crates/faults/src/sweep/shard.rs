@@ -69,7 +69,7 @@ pub(super) async fn sweep(
     past.account.check_conditions(&all_claimed);
     past.account.settle(&mut engine, &claims, sweep.most_visits);
     let gains = past.gains(&claims, &claimed, network);
-    let owed = past.account.close();
+    let (retired, owed) = (std::mem::take(&mut past.account.retired), past.account.close());
     // Nothing is due in a removed VRF, and no route to a loopback that is gone, until those are back.
     let (owed, dormant) = split(&owed, |it| match it.demand {
         Demand::RouteOn(_) => intersection(&it.scope(), &claimed),
@@ -117,7 +117,7 @@ pub(super) async fn sweep(
     let losing = deliveries::losing(findings.standing.iter().chain(&findings.waived), network);
     let losing = intersection(&losing, &scope);
     let vrfs = (0..network.vrf_slots() as u32).map(|it| network.vrf_name(VrfId(it)).clone());
-    let mut debts = Debts {
+    let debts = Debts {
         load: sweep.debts.load,
         swept: sweep.at,
         swept_ms: sweep.now_ms,
@@ -132,7 +132,6 @@ pub(super) async fn sweep(
         losing,
         ..debts
     };
-    debts.carry_inherited(&sweep.debts);
     Ok(Swept {
         debts,
         found: findings.found,
@@ -143,6 +142,7 @@ pub(super) async fn sweep(
         has_gap: sweep.has_gap,
         is_unsure: is_unsure || is_in_doubt,
         grown: findings.grown,
+        retired,
     })
 }
 

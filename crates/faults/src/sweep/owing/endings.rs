@@ -1,11 +1,11 @@
 //! What a step leaves owed.
 
 use hopcheck_engine::{Fields, Piece};
-use hopcheck_model::{KeyRange, Match, Name, Prefix, Scope};
+use hopcheck_model::{KeyRange, Name, Prefix, Scope};
 
 use super::{Account, Condition, Debt, Expected, Occasion};
 use crate::sweep::claims::Handling;
-use crate::sweep::headers::only;
+use crate::sweep::headers::{fields_of, only};
 use crate::sweep::hidden::is_unmodelled;
 use crate::sweep::moves::{FilterMove, Moves, RouteMove, leads_on};
 use crate::sweep::owed::{Ending, Names};
@@ -166,15 +166,13 @@ impl Ender<'_> {
 
     /// A restored log may come to owe what the step has ended on purpose.
     fn note_retired(&mut self, range: KeyRange) {
-        let within = Scope::from_iter(self.expected.whole.within(range));
-        if !within.ranges().is_empty() && self.moves.shut.is_empty() {
-            let position = self.occasion.moment.position;
-            self.account.retired.push(Retired {
-                position,
-                fields: Match::ANY,
-                length: 128,
-                within,
-            });
+        let position = self.occasion.moment.position;
+        for matching in self.occasion.black_holes() {
+            let within = intersection(&destinations(matching, self.occasion.network), &range.into());
+            if !within.ranges().is_empty() {
+                let (fields, length) = (fields_of(matching), 128);
+                self.account.retired.push(Retired { position, fields, length, within });
+            }
         }
     }
 
