@@ -242,7 +242,7 @@ impl Outage {
     /// Whether it is critical, and the other is of addresses that never worked. That gets its own warning.
     fn outranks(&self, listed: &Sample) -> bool {
         let own = &self.sample;
-        let is_exempt = own.has_worked || own.is_mild || own.is_lost_everywhere();
+        let is_exempt = own.has_worked || own.is_mild;
         listed.is_mild && !is_exempt && !listed.is_of_an_unlinked_port()
     }
 
