@@ -179,17 +179,6 @@ impl Claims {
         let own = all.filter(|it| it.0 == switch && it.1.is_link);
         own.flat_map(|it| scope.within(KeyRange::of(it.1.vrf, it.1.dst))).collect()
     }
-
-    /// Whether a port has a link, and both its ends are up.
-    pub fn is_live(&self, (switch, port): &(Name, Name), network: &Network) -> bool {
-        let Some(switch) = network.switch_id(switch) else { return false };
-        let Some(Port::Link { peer, peer_port }) = network.switch(switch).ports.get(port) else {
-            return false;
-        };
-        [(switch, port.clone()), (*peer, peer_port.clone())]
-            .iter()
-            .all(|it| !self.down.contains(it))
-    }
 }
 
 /// Works [`Claims`] out from a stream of rules, and keeps no route.

@@ -20,6 +20,7 @@ use hopcheck_model::{
 };
 
 use super::claims::{Claims, Handling, diverts};
+use super::excuses::scope_of;
 use super::headers::fields_of;
 use super::moves::{Moves, Route};
 use super::owing::Occasion;
@@ -198,14 +199,7 @@ impl Nominations {
             true => touched.clone(),
             false => intersection(
                 &touched,
-                &union(
-                    sweep
-                        .debts
-                        .accepted
-                        .iter()
-                        .map(|it| &it.headers.within)
-                        .chain([&sweep.debts.losing]),
-                ),
+                &union([&scope_of(&sweep.debts.excuses.current), &sweep.debts.losing]),
             ),
         };
         let failing = with_a_loss(now, &exposed);

@@ -9,7 +9,7 @@ use hopcheck_model::{KeyRange, Match, Moment, Network, Position, Scope, SwitchId
 use super::audits::{Agenda, Gain};
 use super::claims::{Claims, ClaimsReader, Handling, diverts};
 use super::deliveries::{self, Answers, Nominations, Said};
-use super::expected::{Audited, Expected};
+use super::expected::{self, Audited};
 use super::leaks::Leaks;
 use super::moves::{Moves, Survey, Switches};
 use super::owed::{Demand, Ending, Owed, joined};
@@ -28,7 +28,6 @@ struct Past {
     unseen: Vec<Unseen>,
     /// What each step moved that brought a black hole or a loop.
     harmed: Vec<Scope>,
-    expected: Expected,
     /// What a switch has come to claim, and what it had claimed before but lost for a while.
     gained: RangeMap<Arc<Moment>>,
     interrupted: RangeMap<()>,
@@ -103,13 +102,11 @@ pub(super) async fn sweep(
         harmed: &past.harmed,
         watches: &sweep.watches,
         waivers: &sweep.waivers,
-        accepted: &[],
+        excuses: &[],
         unwanted: &unwanted,
     };
-    let Audited { findings, debts, is_unsure } = past
-        .expected
-        .audit((sweep, &window), source, &mut engine, &agenda, (wanted, &claimed))
-        .await?;
+    let Audited { findings, excuses, is_unsure } =
+        expected::audit((sweep, &window), source, &mut engine, &agenda, &wanted).await?;
 
     let owed = owed.into_iter().enumerate().filter(|it| !findings.harmless.contains(&it.0));
     let owed = owed.map(|it| it.1).chain(dormant).chain(behind_denies).collect();
@@ -130,7 +127,8 @@ pub(super) async fn sweep(
         hidden,
         unused,
         losing,
-        ..debts
+        excuses,
+        ..Debts::default()
     };
     Ok(Swept {
         debts,
@@ -212,7 +210,6 @@ impl Past {
             let is_harmful = sweep.verdicts.is_harmful(position);
             past.nominations.note(&occasion, &moves, is_harmful);
             past.harmed.extend(is_harmful.then(|| moves.destinations(occasion.network)));
-            past.expected.note_step(sweep, &occasion, &moves, (&past.account, &scope));
             unseen::follow(&mut past.unseen, (position, step), occasion.network);
             switches.declare(step);
         }

@@ -31,6 +31,10 @@ pub fn tunnel(dst: &str) -> Value {
     route(dst, json!({"encap": {"type": "vxlan", "dst": "10.1.1.9"}}))
 }
 
+pub fn blocked_source(number: u32) -> String {
+    format!("{}.{}.3.{}", 20 + number * 5 % 200, number * 7 % 256, number % 256)
+}
+
 pub fn expect(kind: Kind, dst: &str) -> Expect {
     let dst = Some(dst.parse::<Prefix>().unwrap().into());
     Expect { kind, matching: Match { dst, ..Match::ANY }, intent: None }
@@ -112,6 +116,25 @@ impl Fabric {
         let rest = json!({"op": "set_filter", "id": "rest", "priority": 10,
             "match": {"dst": RACKS[0]}, "action": "deny"});
         self.and("leaf1", web).and("leaf1", rest)
+    }
+
+    /// Every leaf leaks a prefix to the VRF blue, in which leaf1 has it.
+    pub fn with_leak(mut self, dst: &str) -> Self {
+        let blue = Self::new().with("leaf1", via(dst, &["h1"])).tables;
+        for (switch, ops) in &mut self.tables {
+            let own = blue.iter().find(|it| it.0 == *switch).and_then(|it| it.1.last().cloned());
+            ops.push(in_blue(own.unwrap_or(up(dst))));
+            ops.extend((!SPINES.contains(switch)).then(|| route(dst, json!({"lookup": "blue"}))));
+        }
+        self
+    }
+
+    /// leaf1 denies so many sources.
+    pub fn with_blocklist(self, count: u32) -> Self {
+        (0..count).map(blocked_source).fold(self, |own, src| {
+            let deny = json!({"op": "set_filter", "id": src, "priority": 30, "match": {"src": src}, "action": "deny"});
+            own.and("leaf1", deny)
+        })
     }
 
     /// The VRF blue has the same routes.

@@ -3,7 +3,7 @@
 use hopcheck_model::{Key, Kind, Prefix};
 use serde_json::{Value, json};
 
-use super::fabric::{AGGREGATE, Fabric, LEAVES, Play, RACKS, SPINES, VIP, expect, via};
+use super::fabric::{AGGREGATE, Fabric, LEAVES, Play, RACKS, SPINES, VIP, blocked_source, expect, via};
 use super::overlaps::{filter, unfilter};
 use super::world::{port, route, unroute};
 
@@ -144,17 +144,10 @@ fn a_blocked_host_can_be_null_routed_as_well() {
     });
 }
 
-fn with_blocked_sources(count: u32) -> Fabric {
-    (0..count).fold(Fabric::new().with_vip(), |fabric, it| {
-        let src = format!("{}.{}.3.{}", 20 + it * 5 % 200, it * 7 % 256, it % 256);
-        fabric.and("leaf1", filter(&src, json!({"src": src}), "deny".into()))
-    })
-}
-
 #[test]
 fn a_translated_address_stays_owed_however_many_sources_its_server_blocks() {
     for count in [20, 300] {
-        with_blocked_sources(count).play(|play| {
+        Fabric::new().with_vip().with_blocklist(count).play(|play| {
             play.change("leaf1", port("h1", false));
             play.withdraw_everywhere(VIP);
             play.change("leaf1", port("h1", true));
@@ -394,13 +387,13 @@ fn a_port_that_a_firewall_always_denied_is_not_critical_once_an_outage_is_over()
 
 #[test]
 fn nor_is_one_of_many_denied_sources_of_a_translated_address() {
-    with_blocked_sources(300).play(|play| {
+    Fabric::new().with_vip().with_blocklist(300).play(|play| {
         play.change("leaf1", port("h1", false));
         play.assert_pages(VIP);
         play.change("leaf1", port("h1", true));
         play.change(
             "spine1",
-            [filter("drop", json!({"src": "25.7.3.1", "dst": VIP}), "discard".into())],
+            [filter("drop", json!({"src": blocked_source(1), "dst": VIP}), "discard".into())],
         );
         assert_eq!(play.pages_for(VIP), [""; 0]);
     });
@@ -409,7 +402,7 @@ fn nor_is_one_of_many_denied_sources_of_a_translated_address() {
 #[test]
 fn a_translated_address_stays_owed_beside_many_dropped_sources() {
     let fabric = (0..300).fold(Fabric::new().with_vip(), |fabric, it| {
-        let src = format!("{}.{}.3.{}", 20 + it * 5 % 200, it * 7 % 256, it % 256);
+        let src = blocked_source(it);
         fabric.and("leaf2", filter(&src, json!({"dst": VIP, "src": src}), "discard".into()))
     });
     fabric.play(|play| {
