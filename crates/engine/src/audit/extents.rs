@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hopcheck_core::{Causes, Listing};
-use hopcheck_model::{Key, KeyRange, Kind, Match, Prefix, Scope, Step};
+use hopcheck_model::{KeyRange, Kind, Match, Prefix, Scope, Step};
 
 use super::{Excuses, search};
 use crate::Engine;
@@ -15,7 +15,7 @@ use crate::area::{Area, clip};
 use crate::budget::Job;
 use crate::sets::{Bdd, MatchExcept, Set};
 use crate::store::{Dest, Plane};
-use crate::walk::{Class, Walker};
+use crate::walk::Walker;
 
 /// A set of headers: for each match of the other fields, the destinations that go with it.
 pub type Extent = BTreeMap<MatchExcept, Scope>;

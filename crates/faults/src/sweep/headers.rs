@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use hopcheck_engine::MatchExcept;
-use hopcheck_model::{Header, Interval, Key, Masked, Match, Prefix, Scope};
+use hopcheck_model::{Header, Interval, Key, Match, Prefix, Scope};
 use serde::{Deserialize, Serialize};
 
-use super::ranges::{as_prefixes, difference, intersection, prefixes};
+use super::ranges::{as_prefixes, intersection, prefixes};
 
 /// The headers of a match whose destinations lie in a scope.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
