@@ -23,9 +23,9 @@ use crate::walk::Walker;
 pub use carrying::{Carried, Carry, Excused, SiteCauses};
 use causes::Standing;
 use classes::Auditor;
-pub use deliveries::Bounded;
+pub use deliveries::{Bounded, Inquiry, Piece};
 pub use excuses::Excuses;
-pub use extents::{Deliveries, Extent};
+pub use extents::Extent;
 pub use sites::Site;
 
 /// An area with more classes than this that are too complex is listed as a whole.

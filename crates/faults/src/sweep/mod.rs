@@ -16,9 +16,8 @@
 //! | `claims`, `hidden` | which destinations a switch has as its own, or had before an unmodelled route |
 //! | `moves` | what each step did on its own switches |
 //! | `deliveries` | what of that was delivered, by the engine's word |
-//! | `owing`, `leaks`, `payment` | what that leaves owed, and what retires or pays it |
+//! | `owing`, `leaks` | what that leaves owed, and what retires or pays it |
 //! | `ahead` | what is owed before a sweep has said so |
-//! | `denials` | which losses go on counting behind a deny |
 //! | `expected` | the order of work for what was expected |
 //! | `expected`, `older`, `writes` | which faults each step expected, less older ones, and until when |
 //! | `lapses` | which are expected again after a mistake has overlapped them |
@@ -34,7 +33,6 @@ mod audits;
 mod claims;
 mod debts;
 mod deliveries;
-mod denials;
 mod excuses;
 mod expected;
 mod headers;
@@ -47,7 +45,6 @@ mod moves;
 mod older;
 mod owed;
 mod owing;
-mod payment;
 mod ranges;
 mod shard;
 mod stand_in;
@@ -85,6 +82,8 @@ pub const LOST: &str = "has lost a destination that was reachable";
 
 /// A sweep is told of so many witnesses, the newest. Claims and replays find what older ones show.
 const MOST_WITNESSES: usize = 10_000;
+/// The engine's visits for one sweep's replay, and again for its payments. They take some seconds.
+const MOST_VISITS: usize = 1_000_000;
 /// Verdicts are read so many positions at a time.
 const STRETCH: u64 = 16_384;
 /// A step that was placed under a waiver is logged no later than this after its end.
@@ -114,6 +113,8 @@ pub struct Sweep {
     /// The steps that only took back changes which were never installed.
     #[serde(default)]
     pub retractions: BTreeSet<Position>,
+    /// Bounds the work on what was delivered.
+    pub most_visits: usize,
     targets: Vec<Target>,
     granted: Vec<Granted>,
     verdicts: Verdicts,
@@ -245,6 +246,7 @@ impl Sweep {
             watches,
             lookbacks: Vec::new(),
             retractions: BTreeSet::new(),
+            most_visits: MOST_VISITS,
             targets,
             granted,
             verdicts,
@@ -441,7 +443,7 @@ impl Found {
             let key = (origin, kind, intent.cloned());
             if let Some(known) = merged.remove(&key) {
                 found.fault.cause.clone_from(&known.fault.cause);
-                found.fault = Fault::merge([known.fault, found.fault]).remove(0);
+                found.fault = Fault::merge_some([known.fault, found.fault]).remove(0);
                 found.is_mild &= known.is_mild;
                 if let (Origin::Gained(_, own), Origin::Gained(_, other)) =
                     (&mut found.origin, &known.origin)
@@ -451,6 +453,7 @@ impl Found {
             }
             merged.insert(key, found);
         }
+        merged.values_mut().for_each(|it| it.fault.repeats = 0);
         merged.into_values().collect()
     }
 }

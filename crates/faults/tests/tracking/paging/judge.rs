@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Action, Edit, Header, Key, Kind, Op, Prefix, Step, VrfId};
+use hopcheck_model::{Edit, Header, Key, Kind, Prefix, Step, VrfId};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
 use super::cases::Scene;
-use super::fabric::{AGGREGATE, Fabric, LEAVES, RACKS, SPINES, TUNNELLED, VIP, expect, via};
+use super::fabric::{AGGREGATE, Fabric, LEAVES, RACKS, SPINES, TUNNELLED, VIP, blocked_source, expect, in_blue, via};
 use super::overlaps::filter;
 use super::stories::{Due, Stories};
 use super::world::{change, port, route, unroute};
@@ -18,17 +18,22 @@ const UNUSED: &str = "10.200.0.0/16";
 const PREFIXES: [&str; 6] = [RACKS[0], RACKS[1], VIP, TUNNELLED[0], TUNNELLED[1], UNUSED];
 /// One address of each other class.
 const OTHERS: [&str; 4] = [RACKS[2], "10.1.9.0", "10.9.0.0", "8.0.0.0"];
+const LEAKED: &str = TUNNELLED[1];
 const PORTS: [u16; 3] = [0, 80, 443];
 
 #[derive(Clone, Copy)]
 struct Mix {
     is_firewalled: bool,
     has_uplink_shuts: bool,
+    /// The second tunnelled prefix is leaked to another VRF instead.
+    has_a_leak: bool,
+    /// The first rack denies hundreds of sources.
+    has_a_blocklist: bool,
     /// A sweep can walk only one class of each sort.
     is_starved: bool,
 }
 
-const PLAIN: Mix = Mix { is_firewalled: false, has_uplink_shuts: false, is_starved: false };
+const PLAIN: Mix = Mix { is_firewalled: false, has_uplink_shuts: false, has_a_leak: false, has_a_blocklist: false, is_starved: false };
 const FIREWALLED: Mix = Mix { is_firewalled: true, ..PLAIN };
 
 struct Trial {
@@ -37,8 +42,6 @@ struct Trial {
     mix: Mix,
     has_a_bridge: bool,
     stories: Stories,
-    /// Those whose delivery ended as their own switch came to deny all of its rack, with no `expect`.
-    fenced: BTreeSet<Header>,
     undos: Vec<Step>,
     rng: StdRng,
 }
@@ -51,10 +54,20 @@ impl Trial {
         let fabric =
             if has_a_bridge { fabric.with_bridge() } else { fabric.with_vip().with_tunnels() };
         let fabric = if mix.is_firewalled { fabric.with_firewall() } else { fabric };
+        let fabric = if mix.has_a_leak { fabric.with_leak(LEAKED) } else { fabric };
+        let fabric = fabric.with_blocklist(if mix.has_a_blocklist { 200 } else { 0 });
         let headers = PREFIXES.iter().chain(&OTHERS).flat_map(|it| {
             let dst: Prefix = it.parse().unwrap();
             PORTS.map(|dport| Header { dport, ..Header::to(VrfId(0), dst.family(), dst.bits()) })
         });
+        let mut headers = Vec::from_iter(headers);
+        let leaked = |it: &&Header| mix.has_a_leak && it.dst == LEAKED.parse::<Prefix>().unwrap().bits();
+        let blue = Vec::from_iter(headers.iter().filter(leaked).map(|it| Header { vrf: VrfId(1), ..*it }));
+        headers.extend(blue);
+        if mix.has_a_blocklist {
+            let src = blocked_source(1).parse::<Prefix>().unwrap().bits();
+            headers.extend(headers.clone().into_iter().map(|it| Header { src, ..it }));
+        }
         let mut scene = fabric.scene();
         scene.leader.visits = mix.is_starved.then_some(1);
         if seed.is_multiple_of(3) {
@@ -64,38 +77,13 @@ impl Trial {
         }
         let rewritten = [VIP, TUNNELLED[0], TUNNELLED[1]];
         Self {
-            stories: Stories::new(headers, &scene.world.oracle, &rewritten, Some(AGGREGATE)),
-            fenced: BTreeSet::new(),
+            stories: Stories::new(headers.into_iter(), &scene.world.oracle, &rewritten, Some(AGGREGATE)),
             scene,
             switches: fabric.tables.iter().map(|it| it.0).collect(),
             mix,
             has_a_bridge,
             undos: Vec::new(),
             rng: StdRng::seed_from_u64(seed),
-        }
-    }
-
-    fn follow(&mut self, step: &Step, inverse: &Step) {
-        let delivered = self.stories.all.iter().filter(|it| it.1.is_delivered).map(|it| *it.0);
-        let delivered = BTreeSet::from_iter(delivered);
-        self.stories.follow(&self.scene.world.oracle, step, inverse);
-        // A deny excuses a rack's loss only for as long as it stands.
-        for (header, story) in &mut self.stories.all {
-            let is_its = |it: &&str| it.parse::<Prefix>().unwrap().holds(header.family, header.dst);
-            let Some(rack) = RACKS.iter().position(is_its) else { continue };
-            let id = json!({"dst": RACKS[rack]}).to_string();
-            let fence = step.ops().filter(|it| it.0.index() == rack).find_map(|(_, op)| match op {
-                Op::SetFilter(it) if it.id == id => Some(it.action == Action::Deny),
-                Op::DeleteFilter { id: own } if *own == id => Some(false),
-                _ => None,
-            });
-            self.fenced.extend((delivered.contains(header) && fence == Some(true)).then_some(*header));
-            if story.is_delivered || step.expectations().any(|it| it.matching.holds(header)) {
-                self.fenced.remove(header);
-            }
-            if fence == Some(false) && self.fenced.remove(header) {
-                story.owed = Due::Yes;
-            }
         }
     }
 
@@ -113,15 +101,24 @@ impl Trial {
             6 | 7 => via(dst, &[ways.choose(rng).unwrap()]),
             _ => {
                 let dport = *PORTS.choose(rng).unwrap();
-                let own = if dport == 0 {
+                let mut own = if dport == 0 {
                     json!({"dst": dst})
                 } else {
                     json!({"dst": dst, "dport": dport})
                 };
+                if self.mix.has_a_blocklist && rng.random_ratio(1, 3) {
+                    own["src"] = blocked_source(1).into();
+                }
                 filter(&own.to_string(), own, json!(["deny", "discard"].choose(rng)))
             }
         });
-        let mut step = Step::from(change(network, switch, ops.collect()));
+        let mut ops = Vec::from_iter(ops);
+        for op in ops.iter_mut().filter(|it| self.mix.has_a_leak && it["dst"] == LEAKED) {
+            if rng.random_bool(0.5) {
+                *op = in_blue(op.take());
+            }
+        }
+        let mut step = Step::from(change(network, switch, ops));
         let id = network.switch_id(leaf).unwrap();
         match rng.random_range(0..12) {
             0 | 1 => step = change(network, leaf, port("h1", false)).into(),
@@ -162,9 +159,7 @@ impl Trial {
                 println!("{dst} is waived");
                 self.scene.waive(dst);
                 if PREFIXES.contains(&dst) {
-                    let waiver = expect(Kind::BlackHole, dst);
-                    self.stories.note_waiver(&waiver);
-                    self.fenced.retain(|it| !waiver.matching.holds(it));
+                    self.stories.note_waiver(&expect(Kind::BlackHole, dst));
                 }
             }
             _ => {
@@ -179,7 +174,7 @@ impl Trial {
                 let (ops, meant) =
                     (Vec::from_iter(step.ops()), expects.first().map(super::alerts::brief));
                 println!("{position}: {ops:?} {:?} {meant:?}: {}", step.edits, judgement.outcome());
-                self.follow(&step, &inverse);
+                self.stories.follow(&self.scene.world.oracle, &step, &inverse);
             }
         }
     }
@@ -293,6 +288,16 @@ fn so_it_is_with_both() {
 }
 
 #[test]
+fn so_it_is_with_a_leak() {
+    check_all(Mix { has_a_leak: true, has_uplink_shuts: true, ..PLAIN });
+}
+
+#[test]
+fn so_it_is_with_hundreds_of_denied_sources() {
+    check_all(Mix { has_a_blocklist: true, ..PLAIN });
+}
+
+#[test]
 fn so_it_is_with_tiny_budgets() {
     check_all(Mix { has_uplink_shuts: true, is_starved: true, ..PLAIN });
 }
@@ -315,8 +320,7 @@ fn so_is_an_expected_fault_for_one_port_in_a_sweep_with_no_new_step() {
 }
 
 #[test]
-#[should_panic(expected = "a needless page")]
-fn known_issue_ports_that_a_firewall_always_denied_are_never_critical() {
+fn ports_that_a_firewall_always_denied_are_never_critical() {
     for seed in [263, 564, 781] {
         check(seed, FIREWALLED).unwrap();
     }
@@ -337,8 +341,7 @@ fn but_only_warns_once_its_dead_end_is_gone_if_it_was_retired() {
 }
 
 #[test]
-#[should_panic(expected = "is silent")]
-fn known_issue_a_rewritten_address_pages_beside_a_firewalled_rack() {
+fn a_rewritten_address_pages_beside_a_firewalled_rack() {
     for seed in [143, 273, 291, 471, 693, 737, 883] {
         check(seed, FIREWALLED).unwrap();
     }

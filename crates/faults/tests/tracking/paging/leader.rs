@@ -246,6 +246,7 @@ impl Leader {
                 .begin_sweep(&head, &conditions)
                 .into_sweep(ledger, head.stored, &self.uninstalled)
                 .unwrap();
+            sweep.most_visits = self.visits.unwrap_or(sweep.most_visits);
             sweep.visits_for_excuses = self.visits.unwrap_or(sweep.visits_for_excuses);
             let swept = sweep.run_on(ledger, &self.cuts).unwrap();
             for Found { fault, origin, .. } in &swept.found {

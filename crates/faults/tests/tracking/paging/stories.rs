@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Edit, End, Expect, Header, Kind, Op, Prefix, Row, Step, SwitchId};
+use hopcheck_model::{Edit, End, Expect, Header, Key, Kind, Op, Prefix, Row, Step, SwitchId};
 use hopcheck_oracle::{Finding, Oracle};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,7 +72,7 @@ impl Stories {
             back.extend(undos.extract_if(.., is_done).map(|it| (expects.clone(), it)));
         }
         self.undos.push((step.expectations().cloned().collect(), writes_of(inverse)));
-        let mut were_delivered = Vec::new();
+        let (mut were_delivered, mut ended) = (Vec::new(), Vec::new());
         for (header, story) in &mut self.all {
             let is_rewritten = self.rewritten.iter().any(|it| it.holds(header.family, header.dst));
             let is_taken_back = back.iter().any(|(expects, write)| {
@@ -83,6 +83,9 @@ impl Stories {
             let is_delivered = ends.iter().any(|it| it.1 == End::Delivered && !is_bridged(it.0));
             were_delivered.push(story.is_delivered);
             story.follow(header, step, oracle.all_findings_of(header), is_delivered);
+            if were_delivered.last() == Some(&true) && !step.expectations().any(|it| it.matching.holds(header)) {
+                ended.push(*header);
+            }
             // A missing route is meant only while it counts, so a prefix that comes back may begin afresh.
             let is_back = story.lacks_a_route && is_delivered && were_delivered.last() == Some(&false);
             for (finding, due) in &mut story.findings {
@@ -94,6 +97,12 @@ impl Stories {
                 story.owed = Due::Either.max(story.owed);
             }
             story.lacks_a_route = ends.iter().any(|it| it.1 == End::NoRoute);
+        }
+        // An address that is no longer delivered at all is owed, even if it is only denied.
+        let used = self.all.iter().filter(|it| it.1.is_delivered).map(|it| Key::of(it.0));
+        let used = BTreeSet::from_iter(used);
+        for header in ended.iter().filter(|it| !used.contains(&Key::of(it))) {
+            self.all.get_mut(header).unwrap().owed = Due::Yes;
         }
     }
 
@@ -161,7 +170,7 @@ impl Story {
         let had_a_loss = losses.clone().any(|it| old.get(it) > Some(&Due::No));
         self.owed = match (was_delivered, is_expected(Kind::BlackHole)) {
             _ if is_delivered => Due::No,
-            (true, false) if losses.any(|it| it.row != Row::CutsOff && !old.contains_key(it)) => Due::Yes,
+            (true, false) if losses.next().is_some() => Due::Yes,
             (true, false) => Due::Either,
             (true, true) if had_a_loss => Due::Either,
             (_, true) => self.owed.min(Due::Either),
