@@ -220,8 +220,8 @@ impl Auditor<'_> {
         let unnamed = difference(&unnamed, &named.map(in_vrf).collect());
         let parts = owed.iter().flat_map(|it| &it.parts).filter(|part| {
             let whole = Match::route(part.vrf, part.dst);
-            part.vrf == own.vrf
-                && unnamed.touches(part.vrf, part.dst)
+            // A list names no VRFs.
+            unnamed.touches(own.vrf, part.dst)
                 && !excuses.clone().any(|it| it.matching.covers(&whole))
         });
         let mut names = BTreeSet::from_iter(parts.map(|it| it.names.lost));

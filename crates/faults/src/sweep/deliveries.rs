@@ -60,6 +60,8 @@ pub(super) struct Nominations {
     relayed: BTreeMap<SwitchId, Vec<KeyRange>>,
     /// The prefixes of the routes among those.
     rewriting: BTreeSet<KeyRange>,
+    /// Those of their destinations that are leaked.
+    leaked: Vec<KeyRange>,
     /// What some switch has come to deny, whatever the other fields.
     blocked: Vec<KeyRange>,
     /// A transit switch has come to deny some headers.
@@ -136,6 +138,7 @@ impl Nominations {
             self.blocked.extend((handling(it.after) == Some(Handling::Denies)).then_some(it.range));
             for route in [it.before, it.after].iter().flatten().filter(|it| it.rewrites) {
                 relayed.entry(it.switch).or_default().push(it.range);
+                self.leaked.extend(matches!(route.handling, Handling::Leaks(_)).then_some(it.range));
                 self.rewriting.insert(KeyRange::of(it.range.first.vrf, route.prefix));
             }
         }
@@ -234,16 +237,14 @@ impl Nominations {
         let idle = difference(&silent, &union([&homes.deliver(&mut engine, &silent).0, &relayed]));
         watched = difference(&watched, &idle);
 
-        let relays =
-            claims.fragile_matches.iter().map(|it| destinations(&it.matching, now.network()));
-        let likely = union(Vec::from_iter(relays).iter().chain([&claims.fragile, &guarded]));
-        let likely = intersection(&likely, &watched);
+        let leaked = claims.leaks.iter().map(|it| it.0).chain(self.leaked).collect();
+        let relays = difference(&union([&claims.rewritten, &relayed]), &leaked);
+        let likely = intersection(&union([&relays, &claims.fragile, &guarded]), &watched);
         let mut replay = Replay {
             doubts: Doubts {
                 first: engine.fork(),
                 homes,
-                by_suspects: likely.clone(),
-                by_others: None,
+                left: None,
                 likely,
             },
             engine,
@@ -367,7 +368,7 @@ impl<'a> Homes<'a> {
     /// The destinations in a part of the scope for which one of them surely delivers some header, though
     /// not as a local prefix around another's. Then those that there was no time for.
     fn deliver(&self, engine: &mut Engine, part: &Scope) -> (Scope, Scope) {
-        let mut inquiry = Inquiry { visits: self.most_visits / 4, ..Inquiry::default() };
+        let mut inquiry = Inquiry { visits: self.most_visits.div_ceil(4), ..Inquiry::default() };
         let (mut left, mut unknown) = (RangeMap::default(), Vec::<KeyRange>::new());
         part.ranges().iter().for_each(|&it| left.insert(it, ()));
         for (&switch, own) in self.claims.by_switch.iter().chain(&self.others) {
@@ -410,10 +411,8 @@ struct Doubts<'a> {
     homes: Homes<'a>,
     /// The watched destinations that a translation, a tunnel or a claim names. A leak is far wider than what it delivers.
     likely: Scope,
-    /// Those of them that a suspect step may yet be blamed for.
-    by_suspects: Scope,
-    /// The same for a safe step. They were delivered at the last sweep.
-    by_others: Option<Scope>,
+    /// What a suspect step may yet be blamed for, and what a safe one may. Both have what was delivered at the last sweep.
+    left: Option<[Scope; 2]>,
 }
 
 impl Replay<'_> {
@@ -464,7 +463,7 @@ impl Replay<'_> {
         }
         visits[class] = inquiry.visits;
         if !is_empty(&said.unknown) {
-            let doubted = doubts.take(&said.unknown, class, is_expecting);
+            let doubted = doubts.take([&said.unknown, watched], class, is_expecting);
             said.doubted = union([&doubted, &intersection(&denying, &said.unknown)]);
         }
         *is_unsure |= said
@@ -484,24 +483,24 @@ impl Replay<'_> {
 impl Doubts<'_> {
     /// What has been delivered can be lost again.
     fn handle_answer(&mut self, said: &Said) {
-        let own = intersection(&self.likely, &said.destinations().collect());
-        if !is_empty(&difference(&own, &self.by_suspects)) {
-            self.by_suspects = union([&self.by_suspects, &own]);
+        let Some([by_suspects, _]) = &mut self.left else { return };
+        let new = difference(&said.destinations().collect(), by_suspects);
+        if !is_empty(&new) {
+            *by_suspects = union([&*by_suspects, &new]);
         }
     }
 
-    fn take(&mut self, unknown: &Scope, class: usize, is_expecting: bool) -> Scope {
-        let Self { first, homes, likely, by_suspects, by_others } = self;
-        let by_others = by_others.get_or_insert_with(|| {
-            let (delivered, unknown) = homes.deliver(first, likely);
-            union([&delivered, &unknown])
+    /// The part of what is unknown that a step of this class is blamed for.
+    fn take(&mut self, [unknown, watched]: [&Scope; 2], class: usize, is_expecting: bool) -> Scope {
+        let Self { first, homes, likely, left } = self;
+        let left = left.get_or_insert_with(|| {
+            let (delivered, unknown) = homes.deliver(first, watched);
+            [union([&delivered, likely]), union([&delivered, &intersection(&unknown, likely)])]
         });
-        let doubted = intersection(unknown, [&*by_suspects, &*by_others][class]);
-        if !is_empty(&doubted) {
-            *by_others = difference(by_others, &doubted);
-            if !is_expecting {
-                *by_suspects = difference(by_suspects, &doubted);
-            }
+        let doubted = intersection(unknown, &left[class]);
+        // A step that expected the loss leaves no debt, so a later one may have to.
+        for own in left[usize::from(is_expecting)..].iter_mut().filter(|_| !is_empty(&doubted)) {
+            *own = difference(own, &doubted);
         }
         doubted
     }

@@ -254,10 +254,6 @@ impl Ender<'_> {
         debt.is_firm =
             !said.has_no_engine && (self.occasion.may_have_lost || !leads_on(moved.after, 0));
         let Some(answer) = answer else {
-            difference(&own, &beyond_links)
-                .ranges()
-                .iter()
-                .for_each(|&it| self.end(it, Fields::ALL, None));
             return beyond_links
                 .ranges()
                 .iter()
