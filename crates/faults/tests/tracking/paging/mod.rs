@@ -25,6 +25,7 @@ mod links;
 mod loops;
 mod many;
 mod networks;
+mod old_debts;
 mod outages;
 mod overlaps;
 mod relays;
