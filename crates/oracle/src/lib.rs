@@ -265,22 +265,6 @@ impl Oracle {
         ends.unwrap_or_default()
     }
 
-    /// The ports that the rules name where those paths end for want of a live one.
-    pub fn dead_ports_from(&self, header: &Header, switches: &[SwitchId]) -> Vec<(SwitchId, Name)> {
-        let ports = self.downstream(header, switches, |graph, _| {
-            let ports = graph.nodes.iter().flat_map(|node| {
-                let switch = node.state.switch;
-                let stuck = node.moves.iter().filter(|it| it.to == Err(End::NoLivePort));
-                let actions = stuck.filter(|it| !it.when.is_empty()).filter_map(|it| it.action);
-                let named =
-                    actions.flat_map(move |it| self.cut.table(switch).ports_of(it.forwarding()));
-                named.map(move |port| (switch, port.into()))
-            });
-            ports.collect()
-        });
-        ports.unwrap_or_default()
-    }
-
     /// The prefix of a switch's longest route for the header.
     pub fn route_of(&self, switch: SwitchId, header: &Header) -> Option<Prefix> {
         let host = Prefix::host(header.family, header.dst);

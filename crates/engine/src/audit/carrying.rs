@@ -57,7 +57,12 @@ pub struct SiteCauses {
 
 impl SiteCauses {
     pub fn dead_end() -> Self {
-        Self { site: Site::DeadEnd, named: BTreeSet::new(), lacks_a_route: false, hides_a_mistake: false }
+        Self {
+            site: Site::DeadEnd,
+            named: BTreeSet::new(),
+            lacks_a_route: false,
+            hides_a_mistake: false,
+        }
     }
 }
 
@@ -123,10 +128,13 @@ struct Walk<'a, E> {
 impl<E: Excused> Walk<'_, E> {
     fn across(&self, plane: &Plane, walker: &mut Walker, visits: &mut usize) -> Carried {
         let areas = areas(plane);
-        let touched = Scope::from_iter(areas.iter().flat_map(|it| plane.scope().within(it.dest.range())));
-        let part = Scope::from_iter(touched.ranges().iter().flat_map(|&it| self.carry.part.within(it)));
+        let touched =
+            Scope::from_iter(areas.iter().flat_map(|it| plane.scope().within(it.dest.range())));
+        let part =
+            Scope::from_iter(touched.ranges().iter().flat_map(|&it| self.carry.part.within(it)));
         let areas = clip_to(&part, areas).into_iter().map(|it| Area { focus: None, ..it });
-        let [mut walked, mut too_complex, mut overlapped, mut beside]: [Vec<KeyRange>; 4] = Default::default();
+        let [mut walked, mut too_complex, mut overlapped, mut beside]: [Vec<KeyRange>; 4] =
+            Default::default();
         let mut found = BTreeMap::<Outcome, (Vec<KeyRange>, BTreeMap<_, Vec<KeyRange>>)>::new();
         for class in areas.flat_map(|it| it.classes(plane)) {
             if *visits == 0 || plane.budget.is_spent() {
@@ -144,9 +152,13 @@ impl<E: Excused> Walk<'_, E> {
                 let in_matches = |(outcome, set)| {
                     Some((outcome, matches_of(&mut walker.bdd, set, class.dest.prefix)?))
                 };
-                Some((outcomes.sets.drain(..).map(in_matches).collect::<Option<Vec<_>>>()?, outcomes))
+                Some((
+                    outcomes.sets.drain(..).map(in_matches).collect::<Option<Vec<_>>>()?,
+                    outcomes,
+                ))
             });
-            let Some((outcomes, Outcomes { is_overlapped, is_beside_a_mistake, .. })) = outcomes else {
+            let Some((outcomes, Outcomes { is_overlapped, is_beside_a_mistake, .. })) = outcomes
+            else {
                 too_complex.extend(own.ranges());
                 continue;
             };
@@ -162,13 +174,24 @@ impl<E: Excused> Walk<'_, E> {
                 }
             }
         }
-        let [walked, too_complex, overlapped, beside_a_mistake] = [walked, too_complex, overlapped, beside].map(Scope::from_iter);
+        let [walked, too_complex, overlapped, beside_a_mistake] =
+            [walked, too_complex, overlapped, beside].map(Scope::from_iter);
         let left = without(&part, &walked);
-        let mut carried = Carried { touched, left, too_complex, overlapped, beside_a_mistake, ..Carried::default() };
+        let mut carried = Carried {
+            touched,
+            left,
+            too_complex,
+            overlapped,
+            beside_a_mistake,
+            ..Carried::default()
+        };
         for (outcome, (classes, extent)) in found {
-            let extent = extent.into_iter().map(|(fields, it)| (fields, Scope::from_iter(it))).collect();
+            let extent =
+                extent.into_iter().map(|(fields, it)| (fields, Scope::from_iter(it))).collect();
             match outcome {
-                Outcome::Shrunk(at) => _ = carried.shrunk.insert(at, (Scope::from_iter(classes), extent)),
+                Outcome::Shrunk(at) => {
+                    _ = carried.shrunk.insert(at, (Scope::from_iter(classes), extent))
+                }
                 Outcome::Heir(at, causes) => _ = carried.heirs.insert((at, causes), extent),
                 Outcome::Brought(causes) => _ = carried.brought.insert(causes, extent),
             }
@@ -182,7 +205,11 @@ impl<E: Excused> Walk<'_, E> {
         (class, own): (&Class, &Scope),
         visits: &mut usize,
     ) -> Outcomes {
-        let excused = self.carry.excuses.iter().map(|it| class.excused_by(&mut walker.bdd, &it.matches_in(own)));
+        let excused = self
+            .carry
+            .excuses
+            .iter()
+            .map(|it| class.excused_by(&mut walker.bdd, &it.matches_in(own)));
         let excused = Vec::from_iter(excused.enumerate().filter(|it| !it.1.is_empty()));
         let sites = excused.iter().map(|it| self.carry.excuses[it.0].site());
         let mut topics = BTreeSet::from_iter(sites.map(Site::topic));
@@ -200,12 +227,21 @@ impl<E: Excused> Walk<'_, E> {
         }
         let (switches, mut outcomes) = (self.starts(walker, class), Outcomes::default());
         let comparison = Comparison::new(walker, class, &switches);
-        let work = switches.len() + comparison.sides.before.graph.len() + comparison.sides.after.graph.len();
+        let work = switches.len()
+            + comparison.sides.before.graph.len()
+            + comparison.sides.after.graph.len();
         *visits = visits.saturating_sub(work.max(1));
         for topic in topics {
             let own = excused.iter().filter(|it| self.carry.excuses[it.0].site().topic() == topic);
-            let [before, after] = Side::BOTH.map(|side| Roots::new(walker, (&comparison, side), topic));
-            let case = Case { carry: self.carry, shutting: &self.shutting, comparison: &comparison, topic, excused: own.copied().collect() };
+            let [before, after] =
+                Side::BOTH.map(|side| Roots::new(walker, (&comparison, side), topic));
+            let case = Case {
+                carry: self.carry,
+                shutting: &self.shutting,
+                comparison: &comparison,
+                topic,
+                excused: own.copied().collect(),
+            };
             case.decide(walker, [&before, &after], &mut outcomes);
         }
         outcomes
@@ -250,8 +286,10 @@ impl<E: Excused> Case<'_, E> {
     fn decide(&self, walker: &mut Walker, [before, after]: [&Roots; 2], outcomes: &mut Outcomes) {
         let (class, bdd) = (self.comparison.sides.after.class, &mut walker.bdd);
         let excused = self.excused_of(bdd, before, |_| true);
-        let older = Vec::from_iter(zip(&before.all, &excused).map(|(it, &own)| bdd.minus(it.stands, own)));
-        let (mut meant, mut unmeant) = (before.findings(bdd, &excused), before.findings(bdd, &older));
+        let older =
+            Vec::from_iter(zip(&before.all, &excused).map(|(it, &own)| bdd.minus(it.stands, own)));
+        let (mut meant, mut unmeant) =
+            (before.findings(bdd, &excused), before.findings(bdd, &older));
         self.forgive(bdd, &mut meant, &mut unmeant);
         let older = Vec::from_iter(zip(&before.all, older).filter(|it| !it.1.is_empty()));
         let was_excused = by_site(bdd, before, &excused);
@@ -267,13 +305,15 @@ impl<E: Excused> Case<'_, E> {
             }
         }
         let sites = self.sites(bdd, (after, &worse), (&older, &was_excused), [&meant, &unmeant]);
-        let failing = zip(&after.all, self.excused_of(bdd, after, |_| true)).map(|(root, named)| {
-            let Standing { kept, extended, brought, .. } = sites[&root.site];
-            let lasting = bdd.or(kept, extended);
-            let lasting = if self.topic.0 == Kind::BlackHole { bdd.and(lasting, named) } else { lasting };
-            let fine = bdd.or(lasting, brought);
-            bdd.minus(root.stands, fine)
-        });
+        let failing =
+            zip(&after.all, self.excused_of(bdd, after, |_| true)).map(|(root, named)| {
+                let Standing { kept, extended, brought, .. } = sites[&root.site];
+                let lasting = bdd.or(kept, extended);
+                let lasting =
+                    if self.topic.0 == Kind::BlackHole { bdd.and(lasting, named) } else { lasting };
+                let fine = bdd.or(lasting, brought);
+                bdd.minus(root.stands, fine)
+            });
         let failing = Vec::from_iter(failing);
         let mistaken = bdd.union(&failing);
         let failing = after.findings(bdd, &failing);
@@ -287,7 +327,10 @@ impl<E: Excused> Case<'_, E> {
         for (site, it) in sites.iter().filter(|it| is_sought(it.0) && !it.1.brought.is_empty()) {
             outcomes.is_beside_a_mistake |= !bdd.and(it.brought, mistaken).is_empty();
             let spare = bdd.minus(covered, it.stands);
-            outcomes.sets.push((Outcome::Brought(it.causes(bdd, site, it.brought)), bdd.or(it.brought, spare)));
+            outcomes.sets.push((
+                Outcome::Brought(it.causes(bdd, site, it.brought)),
+                bdd.or(it.brought, spare),
+            ));
         }
         // The stored excuses don't shrink for a VRF that comes back, whose findings are all new.
         if !self.comparison.sides.before.view.network.has_vrf(class.dest.vrf) {
@@ -298,7 +341,8 @@ impl<E: Excused> Case<'_, E> {
             let site = self.carry.excuses[index].site();
             if is_sought(site) && *site != Site::DeadEnd {
                 let none = Standing::default();
-                let Standing { stands, kept, extended, brought, .. } = *sites.get(site).unwrap_or(&none);
+                let Standing { stands, kept, extended, brought, .. } =
+                    *sites.get(site).unwrap_or(&none);
                 let fine = bdd.or(kept, extended);
                 let lost = bdd.minus(stands, fine);
                 let (left, joined) = (bdd.minus(own, lost), bdd.minus(lost, brought));
@@ -329,7 +373,10 @@ impl<E: Excused> Case<'_, E> {
         let mut by_site = BTreeMap::<_, Vec<_>>::new();
         for &(index, set) in &self.excused {
             let excuse = &self.carry.excuses[index];
-            by_site.entry(excuse.site()).or_default().extend(is_chosen(excuse).then_some((excuse, set)));
+            by_site
+                .entry(excuse.site())
+                .or_default()
+                .extend(is_chosen(excuse).then_some((excuse, set)));
         }
         let own = |root: &Root| {
             let all = by_site.get(&root.site).into_iter().flatten();
@@ -344,7 +391,9 @@ impl<E: Excused> Case<'_, E> {
     fn covered(&self, bdd: &mut Bdd, is_chosen: impl Fn(&Expect) -> bool) -> Set {
         let (kind, intent) = self.topic;
         let own = self.carry.expects.iter().filter(|it| {
-            it.kind == kind && (it.intent.is_none() || it.intent.as_ref() == intent) && is_chosen(it)
+            it.kind == kind
+                && (it.intent.is_none() || it.intent.as_ref() == intent)
+                && is_chosen(it)
         });
         self.comparison.sides.after.class.set_of(bdd, own.map(|it| &it.matching))
     }
@@ -365,7 +414,8 @@ impl<E: Excused> Case<'_, E> {
         let covered = self.covered(bdd, |_| true);
         let named = self.covered(bdd, |it| !Expect::is_blanket(from_ref(it)));
         let prefix = self.comparison.sides.after.class.dest.prefix;
-        let exact = self.covered(bdd, |it| it.matching.dst.is_some_and(|it| prefix.covers(it.enclosing())));
+        let exact =
+            self.covered(bdd, |it| it.matching.dst.is_some_and(|it| prefix.covers(it.enclosing())));
         let exact = bdd.and(exact, named);
         let mut sites = BTreeMap::<&Site, Standing>::new();
         for root in &after.all {
@@ -413,7 +463,8 @@ impl<E: Excused> Case<'_, E> {
         [meant, unmeant]: [&Marks; 2],
     ) -> Vec<Set> {
         let cuts_off = |mark: &Mark| matches!(mark, Mark::Entry(_, Row::CutsOff));
-        let mut worse = after.news(bdd, |_, it| if cuts_off(it) { Set::ALL } else { get(meant, it) });
+        let mut worse =
+            after.news(bdd, |_, it| if cuts_off(it) { Set::ALL } else { get(meant, it) });
         let older = BTreeMap::from_iter(older.iter().map(|it| (&it.0.cause, it.1)));
         for (root, own) in zip(&after.all, &mut worse) {
             let stood = bdd.and(root.stands, older.get(&root.cause).copied().unwrap_or_default());
@@ -457,7 +508,13 @@ impl<E: Excused> Case<'_, E> {
 
     /// While nothing delivers a header, its dead end may move from switch to switch. `failing` are
     /// those whose dead end lies at a site that isn't excused.
-    fn follow_dead_ends(&self, walker: &mut Walker, before: &Roots, failing: Set, outcomes: &mut Outcomes) {
+    fn follow_dead_ends(
+        &self,
+        walker: &mut Walker,
+        before: &Roots,
+        failing: Set,
+        outcomes: &mut Outcomes,
+    ) {
         let is_own = |it: &&(usize, Set)| *self.carry.excuses[it.0].site() == Site::DeadEnd;
         let own = Vec::from_iter(self.excused.iter().filter(is_own).copied());
         if own.is_empty() && failing.is_empty() {
@@ -483,9 +540,10 @@ impl<E: Excused> Case<'_, E> {
             outcomes.sets.extend((left != set).then_some((Outcome::Shrunk(index), left)));
         }
         let (covered, inherited) = (self.covered(bdd, |_| true), bdd.and(open, stood));
-        let heirs = self.excused.iter().map(|&(index, own)| {
-            (Outcome::Heir(index, causes.clone()), bdd.and(own, inherited))
-        });
+        let heirs = self
+            .excused
+            .iter()
+            .map(|&(index, own)| (Outcome::Heir(index, causes.clone()), bdd.and(own, inherited)));
         let mut all = Vec::from_iter(heirs);
         let new = bdd.minus(open, stood);
         all.push((Outcome::Brought(causes), bdd.and(new, covered)));
@@ -496,7 +554,8 @@ impl<E: Excused> Case<'_, E> {
 impl Standing<'_> {
     /// Those that stand for some of the headers.
     fn causes(&self, bdd: &mut Bdd, site: &Site, headers: Set) -> SiteCauses {
-        let own = Vec::from_iter(self.roots.iter().filter(|it| !bdd.and(it.stands, headers).is_empty()));
+        let own =
+            Vec::from_iter(self.roots.iter().filter(|it| !bdd.and(it.stands, headers).is_empty()));
         SiteCauses {
             site: site.clone(),
             named: own.iter().map(|it| it.cause.clone()).collect(),

@@ -32,7 +32,11 @@ impl Engine {
 
     /// The same for some causes, which takes far less if there are many others. A link's own addresses
     /// don't count for a black hole.
-    pub fn classes_of<'a>(&mut self, part: &Scope, causes: impl IntoIterator<Item = &'a str>) -> Scope {
+    pub fn classes_of<'a>(
+        &mut self,
+        part: &Scope,
+        causes: impl IntoIterator<Item = &'a str>,
+    ) -> Scope {
         let mut sought = Excuses::default();
         causes.into_iter().for_each(|it| sought.insert(it, [].into_iter()));
         self.classes_beyond(part, Some(&sought), |_, cause| sought.own.contains_key(cause))

@@ -8,6 +8,7 @@ use hopcheck_model::{Moment, Name, Network, Position, TrackedFault, Waiver};
 use super::{Loss, Pages};
 use crate::alerts::Alert;
 use crate::register::{Register, id_of, tracked};
+use crate::sweep::ListedExcuse;
 use crate::waivers::covers;
 
 #[derive(Clone, Default)]
@@ -29,6 +30,8 @@ pub struct Paging {
     /// The ids of the root causes that it listed, which are neither expected nor waived.
     listed: BTreeSet<Name>,
     pub too_complex: Vec<String>,
+    /// What it excused.
+    pub excuses: Vec<ListedExcuse>,
     pub(crate) gap_ms: Option<u64>,
     pub(crate) unsure_ms: Option<u64>,
     /// Nothing that a restore has lost remains to be taken over.
@@ -86,6 +89,7 @@ impl Pages {
             swept: self.answered.as_ref().map(|it| (it.base, self.debts.swept())),
             listed: self.listed.clone(),
             too_complex: self.too_complex.clone(),
+            excuses: self.debts.listed_excuses(),
             gap_ms: self.gap_ms,
             unsure_ms: self.unsure_ms,
             has_inherited: self.inheritance.is_settled(),

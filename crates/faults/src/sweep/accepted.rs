@@ -63,7 +63,9 @@ impl Debts {
         let (provisional, excuses) = (std::mem::take(&mut self.provisional), &mut self.excuses);
         for Accepted { cause, mut headers, shut } in self.accepted.drain(..) {
             // Those held only until their destinations were delivered again.
-            let own = provisional.iter().filter(|it| it.cause == cause && it.headers.matching == headers.matching);
+            let own = provisional
+                .iter()
+                .filter(|it| it.cause == cause && it.headers.matching == headers.matching);
             headers.within = difference(&headers.within, &union(own.map(|it| &it.headers.within)));
             let Some(mut terms) = terms_of(&cause) else { continue };
             if !shut.is_empty() {
@@ -72,7 +74,9 @@ impl Debts {
                 (terms.change, terms.is_whole) = (digest_of(&shut), true);
             }
             for (switch, port) in shut {
-                let up = network.past_switch_id(&switch).map(|it| digest(it, &Op::SetPort { port, up: true }));
+                let up = network
+                    .past_switch_id(&switch)
+                    .map(|it| digest(it, &Op::SetPort { port, up: true }));
                 up.inspect(|&it| excuses.writes.insert(it, terms.change, &headers.within));
             }
             excuses.current.push(Excuse { terms, headers: vec![headers] });
@@ -84,7 +88,13 @@ impl Debts {
         for Lapsed { cause, headers, since, edits } in self.lapsed.drain(..) {
             let due = headers.within.clone();
             let own = terms_of(&cause).map(|terms| Excuse { terms, headers: vec![headers] });
-            excuses.lapses.push(Lapse { since, edits, excuses: own.into_iter().collect(), is_forgiving: false, due });
+            excuses.lapses.push(Lapse {
+                since,
+                edits,
+                excuses: own.into_iter().collect(),
+                is_forgiving: false,
+                due,
+            });
         }
         let overlapped = union(self.suspended.iter().map(|it| &it.headers.within));
         let overlapped = (!self.suspended.is_empty()).then_some((Position(0), overlapped));
@@ -101,10 +111,21 @@ const NO_ROUTE: &str = " has no route";
 
 /// Those releases kept only a cause's words.
 fn terms_of(cause: &str) -> Option<Terms> {
-    let before = |words: &[&str]| words.iter().find_map(|it| Some(Name::from(cause.rsplit_once(it)?.0)));
+    let before =
+        |words: &[&str]| words.iter().find_map(|it| Some(Name::from(cause.rsplit_once(it)?.0)));
     let intent = cause.strip_prefix("the intent ").and_then(|it| it.strip_suffix(" is broken"));
-    let denies = [" has an in filter that denies", " has an out filter that denies", " has a route that denies"];
-    let losses = [NO_ROUTE, NO_LIVE_PORT, " has a null route for", " has a filter that discards", " sends out of"];
+    let denies = [
+        " has an in filter that denies",
+        " has an out filter that denies",
+        " has a route that denies",
+    ];
+    let losses = [
+        NO_ROUTE,
+        NO_LIVE_PORT,
+        " has a null route for",
+        " has a filter that discards",
+        " sends out of",
+    ];
     let site = match intent {
         Some(id) => Site::Intent(id.into()),
         None if cause.starts_with("packets go round ") => Site::Loop(cause.into()),

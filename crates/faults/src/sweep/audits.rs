@@ -85,7 +85,8 @@ struct Listing {
 }
 
 pub(super) fn audit(engine: &mut Engine, agenda: &Agenda) -> Findings {
-    Auditor { engine, agenda, excuses: BySite::new(agenda.excuses), findings: Findings::default() }.run()
+    Auditor { engine, agenda, excuses: BySite::new(agenda.excuses), findings: Findings::default() }
+        .run()
 }
 
 impl Auditor<'_> {

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Debts;
 use super::headers::Headers;
-use super::ranges::{as_prefixes, difference, intersection, union};
+use super::ranges::{as_prefixes, difference, intersection, prefixes, union};
 use super::writes::Writes;
+use crate::alerts::SHOWN_ADDRESSES;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -76,7 +77,16 @@ pub(super) struct Unread {
 impl Terms {
     pub fn new(made: Position, causes: SiteCauses) -> Self {
         let SiteCauses { site, named: causes, lacks_a_route, hides_a_mistake } = causes;
-        Self { made, change: made.0, site, causes, lacks_a_route, hides_a_mistake, is_whole: true, is_wide: false }
+        Self {
+            made,
+            change: made.0,
+            site,
+            causes,
+            lacks_a_route,
+            hides_a_mistake,
+            is_whole: true,
+            is_wide: false,
+        }
     }
 
     /// Its causes, or an empty name if it has none of its own.
@@ -172,7 +182,10 @@ pub(super) fn update(all: &mut Vec<Excuse>, carried: &mut Carried) {
     }
     for ((index, causes), extent) in std::mem::take(&mut carried.heirs) {
         let Terms { made, change, hides_a_mistake, .. } = all[index].terms;
-        all.push(Excuse::new(Terms { change, hides_a_mistake, ..Terms::new(made, causes) }, extent));
+        all.push(Excuse::new(
+            Terms { change, hides_a_mistake, ..Terms::new(made, causes) },
+            extent,
+        ));
     }
 }
 
@@ -205,7 +218,8 @@ impl Excuses {
             edits: it.edits.clone(),
             ..*it
         });
-        let unread = self.unread.iter().map(|it| Unread { within: intersection(&it.within, scope), ..*it });
+        let unread =
+            self.unread.iter().map(|it| Unread { within: intersection(&it.within, scope), ..*it });
         Self {
             current: within(&self.current, scope),
             lapses: lapses.filter(|it| !it.excuses.is_empty()).collect(),
@@ -218,7 +232,8 @@ impl Excuses {
     pub fn merge(&mut self, other: Self) {
         self.current.extend(other.current);
         for lapse in other.lapses {
-            let is_alike = |it: &&mut Lapse| (it.since, it.is_forgiving) == (lapse.since, lapse.is_forgiving);
+            let is_alike =
+                |it: &&mut Lapse| (it.since, it.is_forgiving) == (lapse.since, lapse.is_forgiving);
             let Some(own) = self.lapses.iter_mut().find(is_alike) else {
                 self.lapses.push(lapse);
                 continue;
@@ -227,7 +242,8 @@ impl Excuses {
             own.due = union([&own.due, &lapse.due]);
         }
         for unread in other.unread {
-            let is_alike = |it: &&mut Unread| (it.after, it.through) == (unread.after, unread.through);
+            let is_alike =
+                |it: &&mut Unread| (it.after, it.through) == (unread.after, unread.through);
             match self.unread.iter_mut().find(is_alike) {
                 Some(own) => own.within = union([&own.within, &unread.within]),
                 None => self.unread.push(unread),
@@ -250,7 +266,9 @@ impl Excuses {
     pub fn tidy(&mut self) {
         self.lists().for_each(tidy);
         self.lapses.retain(|it| !it.excuses.is_empty());
-        self.lapses.iter_mut().for_each(|it| it.due = intersection(&it.due, &scope_of(&it.excuses)));
+        self.lapses
+            .iter_mut()
+            .for_each(|it| it.due = intersection(&it.due, &scope_of(&it.excuses)));
         let all = self.lapses.iter().flat_map(|it| &it.excuses).chain(&self.current);
         self.writes.keep(&all.map(|it| it.terms.change).collect());
     }
@@ -269,7 +287,46 @@ impl Excuses {
     }
 }
 
+/// An excuse, for people.
+#[derive(Clone, Debug, Serialize)]
+pub struct ListedExcuse {
+    /// Of the step that expected it, if that is known.
+    pub position: Option<Position>,
+    pub kind: Kind,
+    pub causes: Vec<String>,
+    /// The first few, each with its VRF.
+    pub destinations: Vec<String>,
+    pub has_more: bool,
+}
+
 impl Debts {
+    /// Oldest first.
+    pub(crate) fn listed_excuses(&self) -> Vec<ListedExcuse> {
+        let listed = |Excuse { terms, headers }: &Excuse| {
+            let all = headers.iter().flat_map(|it| it.within.ranges()).copied().flat_map(prefixes);
+            let mut all = all
+                .filter_map(|(vrf, dst)| Some(format!("{dst} in {}", self.vrfs.get(vrf.index())?)));
+            let causes = match &terms.site {
+                Site::DeadEnd => vec!["a prefix that nothing delivers has a dead end".into()],
+                Site::Loss(switch) if terms.causes.is_empty() => {
+                    vec![format!("{switch} loses packets")]
+                }
+                _ => terms.causes.iter().cloned().collect(),
+            };
+            let mut destinations = Vec::from_iter(all.by_ref().take(SHOWN_ADDRESSES));
+            destinations.sort_unstable();
+            destinations.dedup();
+            ListedExcuse {
+                position: (terms.made > Position(0)).then_some(terms.made),
+                kind: terms.site.topic().0,
+                causes,
+                destinations,
+                has_more: all.next().is_some(),
+            }
+        };
+        self.excuses.current.iter().map(listed).collect()
+    }
+
     /// Whether the fault was expected for this header. It must have its paths.
     pub fn accepts(&self, fault: &Fault, header: &Header) -> bool {
         let is_owed = self.owed_since(header).is_some();

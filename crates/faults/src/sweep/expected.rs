@@ -13,7 +13,9 @@ use std::slice::from_ref;
 
 use hopcheck_engine::{Carried, Carry, Engine, Excused, Site};
 use hopcheck_ledger::Placed;
-use hopcheck_model::{Expect, Footprint, Intent, KeyRange, Kind, Match, Network, Position, Scope, Step, Targets};
+use hopcheck_model::{
+    Expect, Footprint, Intent, KeyRange, Kind, Match, Network, Position, Scope, Step, Targets,
+};
 
 use super::audits::{self, Agenda, Findings};
 use super::excuses::{self, Excuse, Excuses, Terms, Unread, scope_of};
@@ -75,7 +77,8 @@ pub(super) async fn audit(
 
     let mut usable = excuses.current.clone();
     let missed = agenda.owed.iter().filter(|it| it.is_due()).map(|it| it.scope());
-    let missed = union(Vec::from_iter(missed).iter().chain(agenda.fenced.iter().map(|it| &it.within)));
+    let missed =
+        union(Vec::from_iter(missed).iter().chain(agenda.fenced.iter().map(|it| &it.within)));
     excuses::remove(&mut usable, &missed, |it| it.site == Site::DeadEnd);
     let findings = audits::audit(engine, &Agenda { excuses: &usable, ..*agenda });
     if findings.too_complex.is_empty() {
@@ -121,7 +124,9 @@ impl Replay<'_> {
     ) -> Result<(), Unsupplied> {
         let (scope, is_broad) = self.scope(window, now);
         let scope = intersection(&scope, part);
-        if scope.ranges().is_empty() || !window.steps().any(|it| it.step.footprint().touches(&scope)) {
+        if scope.ranges().is_empty()
+            || !window.steps().any(|it| it.step.footprint().touches(&scope))
+        {
             self.excuses.lapses.iter_mut().for_each(|it| it.edits.extend(window.edits_after(from)));
             return Ok(());
         }
@@ -132,7 +137,8 @@ impl Replay<'_> {
         for Placed { position, step, .. } in window.steps() {
             yield_now().await;
             let expects = self.sweep.own_expects(position, &step);
-            let concerned = if self.is_eventful(position, &step, &expects) { &scope } else { &narrow };
+            let concerned =
+                if self.is_eventful(position, &step, &expects) { &scope } else { &narrow };
             if !step.footprint().touches(concerned) {
                 engine.apply(&step);
                 continue;
@@ -141,7 +147,13 @@ impl Replay<'_> {
             let at = Position(position.0 - 1);
             self.excuses.review(self.sweep, source, (&expected, at), &mut self.reviews).await?;
             let excuses = self.excuses.current.clone();
-            let turn = Turn { position, step: &step, expects: &expects, before: engine.snapshot(), excuses };
+            let turn = Turn {
+                position,
+                step: &step,
+                expects: &expects,
+                before: engine.snapshot(),
+                excuses,
+            };
             self.take(&turn, &mut engine, &expected);
             narrow = scope_of(self.followed(false));
         }
@@ -167,7 +179,8 @@ impl Replay<'_> {
 
     /// The destinations whose excuses the steps may alter, and whether those may be most of the shard.
     fn scope(&self, window: &Window, now: &Engine) -> (Scope, bool) {
-        let (mut routed, mut others, mut is_eventful, mut is_broad) = (Vec::new(), Vec::new(), false, false);
+        let (mut routed, mut others, mut is_eventful, mut is_broad) =
+            (Vec::new(), Vec::new(), false, false);
         for Placed { position, step, .. } in window.steps() {
             let expects = self.sweep.own_expects(position, &step);
             is_eventful |= self.is_eventful(position, &step, &expects);
@@ -175,10 +188,18 @@ impl Replay<'_> {
                 let is_routed = step.footprint() != Footprint::Everything;
                 let is_plain = is_routed && expects.iter().all(|it| it.kind != Kind::Intent);
                 is_broad |= !is_routed && Expect::is_blanket(&expects);
-                if is_plain { &mut routed } else { &mut others }.push(expected_by(&step, &expects, now.network()));
+                if is_plain { &mut routed } else { &mut others }.push(expected_by(
+                    &step,
+                    &expects,
+                    now.network(),
+                ));
             }
         }
-        let routed = if routed.len() > FEW_STEPS { self.with_a_fault(now, &union(&routed)) } else { union(&routed) };
+        let routed = if routed.len() > FEW_STEPS {
+            self.with_a_fault(now, &union(&routed))
+        } else {
+            union(&routed)
+        };
         is_broad |= self.followed(is_eventful).any(|it| it.terms.is_wide);
         (union(others.iter().chain([&routed, &scope_of(self.followed(is_eventful))])), is_broad)
     }
@@ -189,7 +210,9 @@ impl Replay<'_> {
         let counted = engine.classes_with(part, |_, _| true);
         stand_in::want_all(&mut engine, part);
         let faults = engine.audit_within(part).faults;
-        let rules = BTreeSet::from_iter(faults.iter().filter(|it| !audits::lacks_a_route(it)).map(|it| &*it.cause));
+        let rules = BTreeSet::from_iter(
+            faults.iter().filter(|it| !audits::lacks_a_route(it)).map(|it| &*it.cause),
+        );
         let by_rules = engine.classes_with(part, |_, cause| rules.contains(cause));
         union([&counted, &by_rules, &intersection(self.wanted, part)])
     }
@@ -199,21 +222,32 @@ impl Replay<'_> {
         let &Turn { position, step, expects, ref before, ref excuses } = turn;
         let is_an_alarm = self.sweep.verdicts.is_an_alarm(position, step);
         let watched = scope_of(excuses.iter().filter(|it| is_an_alarm || !it.terms.is_wide));
-        let carry = Carry { excuses, expects, forgiving: &[], part: &union([&watched, expected]), only: None };
+        let carry = Carry {
+            excuses,
+            expects,
+            forgiving: &[],
+            part: &union([&watched, expected]),
+            only: None,
+        };
         let mut carried = engine.apply_carrying(step, &carry, &mut self.visits[0]);
         let known = self.excuses.current.len();
         self.take_in(position, &mut carried);
 
         let rest = union([&carried.left, &carried.too_complex]);
-        let (mut lapsing, mut due, mut beside) = (carried.overlapped, Scope::default(), carried.beside_a_mistake);
+        let (mut lapsing, mut due, mut beside) =
+            (carried.overlapped, Scope::default(), carried.beside_a_mistake);
         if !rest.ranges().is_empty() {
             let (overlapped, doubted) = self.carry_the_rest(turn, &rest, is_an_alarm);
             due = doubted;
             lapsing = union([&lapsing, &overlapped, &due]);
-            beside = union([&beside, &self.excuse_the_rest(turn, engine, &intersection(&rest, expected))]);
+            beside = union([
+                &beside,
+                &self.excuse_the_rest(turn, engine, &intersection(&rest, expected)),
+            ]);
         }
         for lapse in &mut self.excuses.lapses {
-            lapse.due = union([&lapse.due, &intersection(&carried.touched, &scope_of(&lapse.excuses))]);
+            lapse.due =
+                union([&lapse.due, &intersection(&carried.touched, &scope_of(&lapse.excuses))]);
         }
         self.excuses.lapse((Position(position.0 - 1), excuses), &lapsing, &due);
         self.excuses.lapses.iter_mut().for_each(|it| it.edits.extend(step.edits.iter().cloned()));
@@ -224,7 +258,12 @@ impl Replay<'_> {
             let (alteration, network) = (Alteration::of(step, before), engine.network());
             self.end_what_is_taken_back(&alteration, expects, engine);
             let touched = intersection(&carried.touched, expected);
-            self.excuses.writes.add(position.0, (&alteration, network), &touched, (&self.targets, self.rewritten));
+            self.excuses.writes.add(
+                position.0,
+                (&alteration, network),
+                &touched,
+                (&self.targets, self.rewritten),
+            );
         }
         if let Some(intents) = &step.intents {
             self.end_for_other_intents(before.declared_intents(), intents);
@@ -236,14 +275,23 @@ impl Replay<'_> {
 
     fn take_in(&mut self, position: Position, carried: &mut Carried) {
         excuses::update(&mut self.excuses.current, carried);
-        let brought = std::mem::take(&mut carried.brought).into_iter().filter(|_| position <= self.through);
-        let brought = brought.map(|(causes, extent)| Excuse::new(Terms::new(position, causes), extent));
+        let brought =
+            std::mem::take(&mut carried.brought).into_iter().filter(|_| position <= self.through);
+        let brought =
+            brought.map(|(causes, extent)| Excuse::new(Terms::new(position, causes), extent));
         self.excuses.current.extend(brought);
     }
 
     fn walk_upstream(&mut self, turn: &Turn, site: &Site, part: &Scope) -> Carried {
-        let carry = Carry { excuses: &turn.excuses, expects: turn.expects, forgiving: &[], part, only: Some(site) };
-        let mut carried = turn.before.snapshot().apply_carrying(turn.step, &carry, &mut self.visits[1]);
+        let carry = Carry {
+            excuses: &turn.excuses,
+            expects: turn.expects,
+            forgiving: &[],
+            part,
+            only: Some(site),
+        };
+        let mut carried =
+            turn.before.snapshot().apply_carrying(turn.step, &carry, &mut self.visits[1]);
         self.take_in(turn.position, &mut carried);
         self.has_given_up |= !carried.too_complex.ranges().is_empty();
         carried
@@ -253,7 +301,8 @@ impl Replay<'_> {
     /// overlaps them, and where only a review can tell.
     fn carry_the_rest(&mut self, turn: &Turn, rest: &Scope, is_an_alarm: bool) -> (Scope, Scope) {
         let unwalked = excuses::within(&turn.excuses, rest);
-        let (mut overlapped, mut due) = (Vec::new(), vec![scope_of(unwalked.iter().filter(|it| !it.terms.is_wide))]);
+        let (mut overlapped, mut due) =
+            (Vec::new(), vec![scope_of(unwalked.iter().filter(|it| !it.terms.is_wide))]);
         for site in BTreeSet::from_iter(unwalked.iter().map(Excuse::site)) {
             let mut part = scope_of(unwalked.iter().filter(|it| it.site() == site));
             if *site != Site::DeadEnd {
@@ -266,7 +315,9 @@ impl Replay<'_> {
                 part = union([&carried.left, &carried.too_complex]);
                 overlapped.push(carried.overlapped);
             }
-            excuses::remove(&mut self.excuses.current, &part, |it| it.site == *site && it.made != turn.position);
+            excuses::remove(&mut self.excuses.current, &part, |it| {
+                it.site == *site && it.made != turn.position
+            });
             due.push(part);
         }
         (union(&overlapped), union(&due))
@@ -282,7 +333,8 @@ impl Replay<'_> {
         self.excuses.current.extend(audited.excuses);
         let mut left = Vec::new();
         for (site, shared) in audited.shared {
-            let own = turn.excuses.iter().filter(|it| *it.site() == site).flat_map(|it| &it.headers);
+            let own =
+                turn.excuses.iter().filter(|it| *it.site() == site).flat_map(|it| &it.headers);
             let whole = own.filter(|it| it.matching == Match::ANY && it.except.is_empty());
             let part = difference(&shared, &union(whole.map(|it| &it.within)));
             if !part.ranges().is_empty() {
@@ -297,20 +349,36 @@ impl Replay<'_> {
 
     /// An excuse covers only its own causes once any write is taken back, and ends with the last. A step
     /// that expects just some destinations' faults says that those are still meant.
-    fn end_what_is_taken_back(&mut self, alteration: &Alteration, expects: &[Expect], after: &Engine) {
+    fn end_what_is_taken_back(
+        &mut self,
+        alteration: &Alteration,
+        expects: &[Expect],
+        after: &Engine,
+    ) {
         for (change, writes) in self.excuses.writes.take_back(alteration, after) {
             let standing = self.excuses.writes.reach_of(change);
             for all in self.excuses.lists() {
                 for excuse in Vec::from_iter(all.extract_if(.., |it| it.terms.change == change)) {
                     let site = excuse.site();
-                    let near = union(writes.iter().filter(|it| it.bears_on(site)).map(|it| &it.reach));
+                    let near =
+                        union(writes.iter().filter(|it| it.bears_on(site)).map(|it| &it.reach));
                     let ended = difference(&union(writes.iter().map(|it| &it.reach)), &standing);
-                    let named = expects.iter().filter(|it| site.is_meant_by(it) && !Expect::is_blanket(from_ref(it)));
-                    let back = difference(&union([&near, &ended]), &wholly_covered(named, after.network()));
+                    let named = expects
+                        .iter()
+                        .filter(|it| site.is_meant_by(it) && !Expect::is_blanket(from_ref(it)));
+                    let back = difference(
+                        &union([&near, &ended]),
+                        &wholly_covered(named, after.network()),
+                    );
                     all.extend(excuse.cut(|it| difference(it, &back)));
                     let part = excuse.cut(|it| intersection(&intersection(it, &back), &standing));
                     let part = part.filter(|it| !it.terms.causes.is_empty());
-                    all.extend(part.map(|it| Excuse { terms: Terms { is_whole: false, ..it.terms }, ..it }));
+                    all.extend(
+                        part.map(|it| Excuse {
+                            terms: Terms { is_whole: false, ..it.terms },
+                            ..it
+                        }),
+                    );
                 }
             }
         }
@@ -322,7 +390,8 @@ impl Replay<'_> {
             let [old, new] = [old, new].map(|all| all.iter().find(|it| it.id == id));
             old == new
         };
-        let is_altered = |it: &Terms| matches!(&it.site, Site::Intent(id) if !is_the_same(id.clone()));
+        let is_altered =
+            |it: &Terms| matches!(&it.site, Site::Intent(id) if !is_the_same(id.clone()));
         self.excuses.end(&Scope::everything(), is_altered);
     }
 }
@@ -331,14 +400,18 @@ impl Replay<'_> {
 fn expected_by(step: &Step, expects: &[Expect], network: &Network) -> Scope {
     let all = union(&Vec::from_iter(expects.iter().map(|it| destinations(&it.matching, network))));
     match step.footprint() {
-        Footprint::Routes(routes) => intersection(&all, &routes.iter().map(|&(vrf, dst)| KeyRange::of(vrf, dst)).collect()),
+        Footprint::Routes(routes) => {
+            intersection(&all, &routes.iter().map(|&(vrf, dst)| KeyRange::of(vrf, dst)).collect())
+        }
         Footprint::Everything => all,
     }
 }
 
 /// The destinations of which these entries have all headers.
 fn wholly_covered<'a>(expects: impl Iterator<Item = &'a Expect>, network: &Network) -> Scope {
-    let is_whole = |it: &&Match| fields_of(it) == Match::ANY && it.dst.is_none_or(|it| it.as_prefix().is_some());
+    let is_whole = |it: &&Match| {
+        fields_of(it) == Match::ANY && it.dst.is_none_or(|it| it.as_prefix().is_some())
+    };
     let whole = expects.map(|it| &it.matching).filter(is_whole);
     union(&Vec::from_iter(whole.map(|it| destinations(it, network))))
 }

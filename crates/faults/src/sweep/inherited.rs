@@ -227,9 +227,12 @@ impl Debts {
     /// By root cause, the destinations for which it is expected.
     pub(crate) fn excused(&self) -> BTreeMap<String, Scope> {
         let mut all = BTreeMap::<String, Scope>::new();
-        let excuses = self.excuses.lapses.iter().flat_map(|it| &it.excuses).chain(&self.excuses.current);
+        let excuses =
+            self.excuses.lapses.iter().flat_map(|it| &it.excuses).chain(&self.excuses.current);
         let excuses = excuses.flat_map(|it| it.terms.names().map(|cause| (cause, it.scope())));
-        for (cause, scope) in self.accepted.iter().map(|it| (&*it.cause, it.headers.within.clone())).chain(excuses) {
+        for (cause, scope) in
+            self.accepted.iter().map(|it| (&*it.cause, it.headers.within.clone())).chain(excuses)
+        {
             let own = all.entry(cause.into()).or_default();
             *own = union([&*own, &scope]);
         }

@@ -10,8 +10,8 @@ use std::slice::from_ref;
 use foldhash::HashSet;
 use hopcheck_engine::{Carry, Engine, Excused, Site};
 use hopcheck_model::{
-    Change, Expect, Header, KeyRange, Kind, Match, Name, Op, Position, Prefix, Reason, Scope, Seq, Step,
-    SwitchId, Tables, Violation,
+    Change, Expect, Header, KeyRange, Kind, Match, Name, Op, Position, Prefix, Reason, Scope, Seq,
+    Step, SwitchId, Tables, Violation,
 };
 
 use super::excuses::{self, Excuse, Excuses, Lapse, scope_of};
@@ -60,7 +60,13 @@ impl Excuses {
         let made = self.current.iter().filter(|it| it.terms.made == since && !it.terms.is_wide);
         let excuses = excuses::within(&self.current, &intersection(&scope_of(made), part));
         if !excuses.is_empty() {
-            self.lapses.push(Lapse { since, edits: Vec::new(), excuses, is_forgiving: true, due: Scope::default() });
+            self.lapses.push(Lapse {
+                since,
+                edits: Vec::new(),
+                excuses,
+                is_forgiving: true,
+                due: Scope::default(),
+            });
         }
     }
 
@@ -88,10 +94,16 @@ impl Excuses {
 
 impl Lapse {
     /// Returns what holds after the step. It ends for the destinations that no mistake overlaps any more.
-    fn review(&mut self, (engine, step): (&Engine, &Step), part: &Scope, budget: &mut Budget) -> Vec<Excuse> {
+    fn review(
+        &mut self,
+        (engine, step): (&Engine, &Step),
+        part: &Scope,
+        budget: &mut Budget,
+    ) -> Vec<Excuse> {
         let old = excuses::within(&self.excuses, part);
         let (mut back, [spare, visits]) = (old.clone(), &mut budget.visits);
-        let forgiving = (0..old.len()).filter(|&it| self.is_forgiving && old[it].terms.made == self.since);
+        let forgiving =
+            (0..old.len()).filter(|&it| self.is_forgiving && old[it].terms.made == self.since);
         let forgiving = &Vec::from_iter(forgiving);
         let carry = Carry { excuses: &old, expects: &[], forgiving, part, only: None };
         let mut carried = engine.snapshot().apply_carrying(step, &carry, spare);
@@ -100,7 +112,8 @@ impl Lapse {
         excuses::update(&mut back, &mut carried);
         // Only a walk from all starts finds heirs.
         let narrow = scope_of(old.iter().filter(|it| !it.terms.is_wide));
-        let (mut due, mut lasting) = (vec![intersection(&carried.left, &narrow)], vec![carried.overlapped]);
+        let (mut due, mut lasting) =
+            (vec![intersection(&carried.left, &narrow)], vec![carried.overlapped]);
 
         let rest = union([&carried.left, &carried.too_complex]);
         let (unwalked, mut cleared) = (excuses::within(&old, &rest), BTreeMap::new());
@@ -121,7 +134,11 @@ impl Lapse {
             excuses::remove(&mut back, &part, |it| it.site == *site);
             lasting.push(part);
         }
-        excuses::remove(&mut self.excuses, &difference(part, &union(lasting.iter().chain(&due))), |_| true);
+        excuses::remove(
+            &mut self.excuses,
+            &difference(part, &union(lasting.iter().chain(&due))),
+            |_| true,
+        );
         self.due = union(due.iter().chain([&difference(&self.due, part)]));
         back
     }
@@ -137,8 +154,7 @@ async fn net_change(
     let now = source.open(Scope::default(), at).await?;
     let scope = union([part, &sweep.targets().scope(now.network.vrf_slots())]);
     let then = source.open_logged(scope.clone(), *since).await?;
-    let (mut engine, mut gone) =
-        (Engine::new(then.network, part.clone()), HashSet::default());
+    let (mut engine, mut gone) = (Engine::new(then.network, part.clone()), HashSet::default());
     engine.mirror(&sweep.targets());
     source
         .rules(|switch, op| {
@@ -210,8 +226,7 @@ fn without_new_findings(
         }
         // Audits take no notice of unmodelled rules, so a finding that is in doubt counts.
         let all = judgement.violations.iter().chain(&judgement.suspected);
-        let (own, others): (Vec<_>, Vec<_>) =
-            all.partition(|it| it.topic() == topic);
+        let (own, others): (Vec<_>, Vec<_>) = all.partition(|it| it.topic() == topic);
         let is_sure = judgement.doubt.is_none();
         if own.is_empty() || is_sure && !judgement.unexpected {
             return left;

@@ -68,6 +68,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::ahead::debts_ahead;
 pub(crate) use self::claims::prefix_in_doubt;
 pub use self::debts::Debts;
+pub use self::excuses::ListedExcuse;
 pub(crate) use self::inherited::Inherited;
 pub use self::inherited::{Retired, Retirements};
 pub use self::lookback::Lookback;

@@ -37,14 +37,17 @@ pub(super) fn audit(
         own
     };
     let [mut before, mut after] = sides.map(|it| wanting(it, part));
-    let (mut counting, network) = (wanting(sides[1], &intersection(wanted, part)), sides[1].network());
+    let (mut counting, network) =
+        (wanting(sides[1], &intersection(wanted, part)), sides[1].network());
     let older = before.audit_within(part);
     let mut stood = BTreeMap::<_, BTreeSet<&str>>::new();
     older.faults.iter().for_each(|it| _ = stood.entry(kin_of(it)).or_default().insert(&it.cause));
-    let counted = BTreeSet::from_iter(counting.audit_within(part).faults.into_iter().map(|it| it.cause));
+    let counted =
+        BTreeSet::from_iter(counting.audit_within(part).faults.into_iter().map(|it| it.cause));
 
     let written = BTreeSet::from_iter(step.changes.iter().map(|it| network.switch_name(it.switch)));
-    let standing = Vec::from_iter(wanting(sides[0], &intersection(wanted, part)).audit_within(part).faults);
+    let standing =
+        Vec::from_iter(wanting(sides[0], &intersection(wanted, part)).audit_within(part).faults);
     let excuses = BySite::new(excuses);
     let unexcused = standing.iter().filter(|it| {
         let header = it.witness.header.resolve(network);
@@ -59,7 +62,8 @@ pub(super) fn audit(
         let kin = stood.get(&kin_of(&fault));
         let (counts, stood) = (counted.contains(&fault.cause), kin.into_iter().flatten().copied());
         let is_new = kin.is_none_or(|it| !it.contains(&*fault.cause));
-        let is_written = matches!(&site, Site::Loss(it) if written.contains(it)) && !lacks_a_route(&fault);
+        let is_written =
+            matches!(&site, Site::Loss(it) if written.contains(it)) && !lacks_a_route(&fault);
         if own.is_empty() || !(counts || is_new || is_written) {
             continue;
         }

@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_engine::{Engine, Site};
 use hopcheck_model::{
-    Change, Edit, Filter, KeyRange, Name, Network, Op, Port, Scope, Seq, Step, SwitchId, Tables, Targets,
+    Change, Edit, Filter, KeyRange, Name, Network, Op, Port, Scope, Seq, Step, SwitchId, Tables,
+    Targets,
 };
 use serde::{Deserialize, Serialize};
 
@@ -90,9 +91,11 @@ impl Alteration {
             for op in old.ops_to_reach(new) {
                 let own = match &op {
                     Op::DeleteFilter { id } => {
-                        let added = new.filters.values().filter(|it| !old.filters.contains_key(&it.id));
+                        let added =
+                            new.filters.values().filter(|it| !old.filters.contains_key(&it.id));
                         let heirs = added.filter(|it| may_replace(it, &old.filters[id]));
-                        let heirs = heirs.map(|it| digest(switch, &Op::DeleteFilter { id: it.id.clone() }));
+                        let heirs =
+                            heirs.map(|it| digest(switch, &Op::DeleteFilter { id: it.id.clone() }));
                         Undoing { heirs: heirs.collect(), link: None }
                     }
                     Op::SetPort { port, up: true } => Undoing::of_a_shut(switch, port, after),
@@ -106,7 +109,8 @@ impl Alteration {
 
     /// The digests of what would take it back, each with its own destinations unless it has all.
     fn writes(&self, network: &Network) -> Vec<(u64, Option<Scope>)> {
-        let mut all = Vec::from_iter(self.undoing_edits.iter().map(|it| (digest_of_edit(it), None)));
+        let mut all =
+            Vec::from_iter(self.undoing_edits.iter().map(|it| (digest_of_edit(it), None)));
         for (&switch, sides @ [old, new]) in &self.tables {
             let of_filter = |id| {
                 let both = sides.iter().filter_map(|it| it.filters.get(id));
@@ -151,7 +155,11 @@ impl Writes {
         for (digest, own) in all {
             let reach = own.map_or(touched.clone(), |own| {
                 let is_a_target = !intersection(&own, &targets).ranges().is_empty();
-                union([&intersection(&own, touched)].into_iter().chain(is_a_target.then_some(&indirect)))
+                union(
+                    [&intersection(&own, touched)]
+                        .into_iter()
+                        .chain(is_a_target.then_some(&indirect)),
+                )
             });
             self.insert(digest, change, &reach);
         }
@@ -167,12 +175,18 @@ impl Writes {
     /// False if it surely takes none back.
     pub fn may_be_taken_back_by(&self, step: &Step) -> bool {
         !self.0.is_empty()
-            && (step.ops().any(|(switch, op)| *op == Op::Clear || self.0.contains_key(&digest(switch, op)))
+            && (step
+                .ops()
+                .any(|(switch, op)| *op == Op::Clear || self.0.contains_key(&digest(switch, op)))
                 || step.edits.iter().any(|it| self.0.contains_key(&digest_of_edit(it))))
     }
 
     /// Returns those that a step takes back, by the names of their changes.
-    pub fn take_back(&mut self, alteration: &Alteration, after: &Engine) -> BTreeMap<u64, Vec<TakenBack>> {
+    pub fn take_back(
+        &mut self,
+        alteration: &Alteration,
+        after: &Engine,
+    ) -> BTreeMap<u64, Vec<TakenBack>> {
         let mut all = BTreeMap::<_, Vec<_>>::new();
         for (digest, Undoing { heirs, link }) in alteration.undoing(after) {
             for (change, Reach(reach)) in self.0.remove(&digest).unwrap_or_default() {
@@ -192,7 +206,9 @@ impl Writes {
 
     pub fn within(&self, scope: &Scope) -> Self {
         let mut part = Self::default();
-        self.each().for_each(|(digest, change, own)| part.insert(digest, change, &intersection(own, scope)));
+        self.each().for_each(|(digest, change, own)| {
+            part.insert(digest, change, &intersection(own, scope))
+        });
         part
     }
 
@@ -206,7 +222,9 @@ impl Writes {
     }
 
     fn each(&self) -> impl Iterator<Item = (u64, u64, &Scope)> {
-        self.0.iter().flat_map(|(&digest, all)| all.iter().map(move |(&change, it)| (digest, change, &it.0)))
+        self.0
+            .iter()
+            .flat_map(|(&digest, all)| all.iter().map(move |(&change, it)| (digest, change, &it.0)))
     }
 }
 

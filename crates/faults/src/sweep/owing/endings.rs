@@ -168,7 +168,8 @@ impl Ender<'_> {
     fn note_retired(&mut self, range: KeyRange) {
         let position = self.occasion.moment.position;
         for matching in self.occasion.black_holes() {
-            let within = intersection(&destinations(matching, self.occasion.network), &range.into());
+            let within =
+                intersection(&destinations(matching, self.occasion.network), &range.into());
             if !within.ranges().is_empty() {
                 let (fields, length) = (fields_of(matching), 128);
                 self.account.retired.push(Retired { position, fields, length, within });

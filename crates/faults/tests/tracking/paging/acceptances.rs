@@ -25,7 +25,8 @@ impl Upgraded {
     /// The root causes that page after a sweep.
     fn causes(&mut self) -> Vec<String> {
         let ledger = self.world.ledger();
-        let swept = Sweep::new(&ledger, self.debts.clone(), 1).unwrap().run_on(&ledger, &[]).unwrap();
+        let swept =
+            Sweep::new(&ledger, self.debts.clone(), 1).unwrap().run_on(&ledger, &[]).unwrap();
         self.debts = swept.debts;
         Vec::from_iter(BTreeSet::from_iter(swept.standing.into_iter().map(|it| it.cause)))
     }
@@ -42,7 +43,9 @@ const NULL_ROUTE: &str = "spine1 has a null route for 10.1.1.0/24 in default";
 #[test]
 fn each_sort_of_cause_stays_silent_for_its_own_destinations() {
     let mut world = Fabric::new().scene().world;
-    world.declare(&json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[0]}}));
+    world.declare(
+        &json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[0]}}),
+    );
     world.submit("spine1", vec![route(RACKS[0], "discard".into()), route(RACKS[1], "deny".into())]);
     world.submit("spine2", vec![via(RACKS[2], &["d2"])]);
     let all = [
@@ -66,7 +69,8 @@ fn a_route_that_goes_behind_a_shut_link_before_or_after_the_upgrade_pages_once_t
         stored["shut"] = json!([["spine1", "d1"]]);
         if goes_before {
             world.submit("spine1", vec![unroute(RACKS[0])]);
-            (stored["cause"], stored["shut"]) = (json!("spine1 has no route"), json!([["spine1", "d1"], ["spine1", "d1"]]));
+            (stored["cause"], stored["shut"]) =
+                (json!("spine1 has no route"), json!([["spine1", "d1"], ["spine1", "d1"]]));
         }
         let mut own = Upgraded::new(world, json!({"accepted": [stored]}));
         assert_eq!(own.causes(), NONE);

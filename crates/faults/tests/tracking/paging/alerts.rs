@@ -154,7 +154,10 @@ impl Run {
         for (header, kind) in paging {
             let place = format!("seed {seed}, after a restore: the {kind} of {}", dst_of(&header));
             let is_owed = scene.leader.pages.debts().owed_since(&header).is_some();
-            assert!(is_owed || is_a_links(&header) || self.stories.all[&header].owed < Due::Yes, "{place} isn't owed");
+            assert!(
+                is_owed || is_a_links(&header) || self.stories.all[&header].owed < Due::Yes,
+                "{place} isn't owed"
+            );
             assert!(scene.leader.paged.values().any(|it| kind_of(it) == kind), "{place} is silent");
         }
     }
@@ -175,7 +178,8 @@ impl Run {
                 let kind = kind_of(alert);
                 let mut own = headers().filter(|it| prefix.covers(dst_of(it)));
                 // A dead end of a link's address raises no alert, but an audit lists it.
-                let is_listed = |it: &Header| is_a_links(it) && self.since_ms.contains_key(&(*it, kind));
+                let is_listed =
+                    |it: &Header| is_a_links(it) && self.since_ms.contains_key(&(*it, kind));
                 let stands = own.any(|it| self.due(&it, kind) > Due::No || is_listed(&it));
                 assert!(stands, "{place}: {prefix} is mended or expected, but named by {alert}");
             }
@@ -232,7 +236,8 @@ fn check(seed: u64, Mix { has_flaps, is_varied }: Mix) -> [usize; 2] {
     let (leader, stories) =
         (Leader::new(Limits::default()), Stories::new(headers(), &world.oracle, &[OUTSIDE], None));
     let (since_ms, told, steps, history, place) = Default::default();
-    let mut run = Run { world, leader, stories, now_ms: 1_000_000, since_ms, told, steps, history, place };
+    let mut run =
+        Run { world, leader, stories, now_ms: 1_000_000, since_ms, told, steps, history, place };
     let (mut shards, mut counts) = (StdRng::seed_from_u64(seed), [0; 2]);
     run.round();
     for turn in 0..40 {

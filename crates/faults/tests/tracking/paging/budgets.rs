@@ -14,7 +14,8 @@ const VISITS: Option<usize> = Some(1000);
 
 /// leaf3 has many subnets.
 fn fabric(subnets: &[String]) -> Scene {
-    let fabric = subnets.iter().fold(Fabric::new(), |own, it| own.with(LEAVES[2], via(it, &["h1"])));
+    let fabric =
+        subnets.iter().fold(Fabric::new(), |own, it| own.with(LEAVES[2], via(it, &["h1"])));
     let mut scene = fabric.scene();
     scene.leader.visits = VISITS;
     scene
@@ -85,7 +86,11 @@ fn later_sweeps_finish_telling_expected_headers_from_older_ones() {
     scene.world.submit("tor1", vec![web("up1")]);
     assert_eq!(scene.settle(), 1);
     scene.leader.visits = VISITS;
-    scene.world.submit_expecting("tor1", vec![route(ALL, json!({"ports": ["up1"]}))], json!({"dst": ALL}));
+    scene.world.submit_expecting(
+        "tor1",
+        vec![route(ALL, json!({"ports": ["up1"]}))],
+        json!({"dst": ALL}),
+    );
     scene.round();
     scene.leader.fail_over();
     assert_ne!(scene.settle(), 0, "port 80 was lost before");

@@ -265,7 +265,8 @@ fn an_expected_null_route_is_silent_through_a_drain_that_hides_it() {
 }
 
 #[test]
-fn traffic_that_is_sent_into_an_expected_fault_while_nothing_delivers_it_pages_once_something_does() {
+fn traffic_that_is_sent_into_an_expected_fault_while_nothing_delivers_it_pages_once_something_does()
+{
     let fabric = Fabric::new().and("leaf3", via(RACKS[0], &["up2"]));
     fabric.play(|play| {
         play.mean("spine1", [route(RACKS[0], "discard".into())], expect(Kind::BlackHole, RACKS[0]));

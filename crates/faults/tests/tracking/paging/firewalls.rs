@@ -3,7 +3,9 @@
 use hopcheck_model::{Key, Kind, Prefix};
 use serde_json::{Value, json};
 
-use super::fabric::{AGGREGATE, Fabric, LEAVES, Play, RACKS, SPINES, VIP, blocked_source, expect, via};
+use super::fabric::{
+    AGGREGATE, Fabric, LEAVES, Play, RACKS, SPINES, VIP, blocked_source, expect, via,
+};
 use super::overlaps::{filter, unfilter};
 use super::world::{port, route, unroute};
 

@@ -7,7 +7,9 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 
 use super::cases::Scene;
-use super::fabric::{AGGREGATE, Fabric, LEAVES, RACKS, SPINES, TUNNELLED, VIP, blocked_source, expect, in_blue, via};
+use super::fabric::{
+    AGGREGATE, Fabric, LEAVES, RACKS, SPINES, TUNNELLED, VIP, blocked_source, expect, in_blue, via,
+};
 use super::overlaps::filter;
 use super::stories::{Due, Stories};
 use super::world::{change, port, route, unroute};
@@ -33,7 +35,13 @@ struct Mix {
     is_starved: bool,
 }
 
-const PLAIN: Mix = Mix { is_firewalled: false, has_uplink_shuts: false, has_a_leak: false, has_a_blocklist: false, is_starved: false };
+const PLAIN: Mix = Mix {
+    is_firewalled: false,
+    has_uplink_shuts: false,
+    has_a_leak: false,
+    has_a_blocklist: false,
+    is_starved: false,
+};
 const FIREWALLED: Mix = Mix { is_firewalled: true, ..PLAIN };
 
 struct Trial {
@@ -61,8 +69,10 @@ impl Trial {
             PORTS.map(|dport| Header { dport, ..Header::to(VrfId(0), dst.family(), dst.bits()) })
         });
         let mut headers = Vec::from_iter(headers);
-        let leaked = |it: &&Header| mix.has_a_leak && it.dst == LEAKED.parse::<Prefix>().unwrap().bits();
-        let blue = Vec::from_iter(headers.iter().filter(leaked).map(|it| Header { vrf: VrfId(1), ..*it }));
+        let leaked =
+            |it: &&Header| mix.has_a_leak && it.dst == LEAKED.parse::<Prefix>().unwrap().bits();
+        let blue =
+            Vec::from_iter(headers.iter().filter(leaked).map(|it| Header { vrf: VrfId(1), ..*it }));
         headers.extend(blue);
         if mix.has_a_blocklist {
             let src = blocked_source(1).parse::<Prefix>().unwrap().bits();
@@ -77,7 +87,12 @@ impl Trial {
         }
         let rewritten = [VIP, TUNNELLED[0], TUNNELLED[1]];
         Self {
-            stories: Stories::new(headers.into_iter(), &scene.world.oracle, &rewritten, Some(AGGREGATE)),
+            stories: Stories::new(
+                headers.into_iter(),
+                &scene.world.oracle,
+                &rewritten,
+                Some(AGGREGATE),
+            ),
             scene,
             switches: fabric.tables.iter().map(|it| it.0).collect(),
             mix,
@@ -180,9 +195,11 @@ impl Trial {
     }
 
     fn due(&self, header: &Header, kind: Kind) -> Due {
-        let due = self.stories.due(header, kind, self.scene.world.waivers.iter().map(|it| &it.expect));
+        let due =
+            self.stories.due(header, kind, self.scene.world.waivers.iter().map(|it| &it.expect));
         // The bridge's own switch has declared its rack too.
-        let is_declared = self.has_a_bridge && RACKS[2].parse::<Prefix>().unwrap().holds(header.family, header.dst);
+        let is_declared = self.has_a_bridge
+            && RACKS[2].parse::<Prefix>().unwrap().holds(header.family, header.dst);
         if is_declared { due.min(Due::Either) } else { due }
     }
 
@@ -196,8 +213,10 @@ impl Trial {
             let is_grave =
                 |it: &Value| it["labels"]["severity"] == "critical" || kind == Kind::Inconsistent;
             for (header, story) in &self.stories.all {
-                let names_it =
-                    |it| is_cut_short(it) || named(it).iter().any(|own| own.holds(header.family, header.dst));
+                let names_it = |it| {
+                    is_cut_short(it)
+                        || named(it).iter().any(|own| own.holds(header.family, header.dst))
+                };
                 let due = self.due(header, kind);
                 if due == Due::Yes && !alerts.clone().any(|it| is_grave(it) && names_it(it)) {
                     let dst = header.family.address(header.dst);
@@ -220,7 +239,8 @@ impl Trial {
                     || is_grave(alert) && all.keys().all(|it| *it < Due::Either)
                 {
                     let own = self
-                        .stories.all
+                        .stories
+                        .all
                         .iter()
                         .filter(|it| all.values().any(|own| own.holds(it.0.family, it.0.dst)));
                     let own = Vec::from_iter(own.map(|it| it.1));
@@ -247,7 +267,8 @@ fn check(seed: u64, mix: Mix) -> Result<[usize; 2], String> {
     let chance = [1.0, 0.5, 0.2][seed as usize / 30 % 3];
     for _ in 0..24 {
         trial.happen();
-        let cuts = trial.stories.all.keys().filter(|it| it.dport == 0 && trial.rng.random_ratio(1, 10));
+        let cuts =
+            trial.stories.all.keys().filter(|it| it.dport == 0 && trial.rng.random_ratio(1, 10));
         trial.scene.leader.cuts = cuts.map(Key::of).collect();
         if trial.rng.random_bool(chance) {
             let [due, meant] = trial.judge().map_err(|it| format!("seed {seed}: {it}"))?;

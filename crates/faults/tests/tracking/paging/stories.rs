@@ -76,18 +76,24 @@ impl Stories {
         for (header, story) in &mut self.all {
             let is_rewritten = self.rewritten.iter().any(|it| it.holds(header.family, header.dst));
             let is_taken_back = back.iter().any(|(expects, write)| {
-                expects.iter().any(|it| it.matching.holds(header)) && (is_rewritten || write.bears_on(header))
+                expects.iter().any(|it| it.matching.holds(header))
+                    && (is_rewritten || write.bears_on(header))
             });
-            let ends = oracle.ends_from(header, &Vec::from_iter(oracle.network().switches().map(|it| it.0)));
-            let is_bridged = |it| self.bridge.is_some() && oracle.route_of(it, header) == self.bridge;
+            let ends = oracle
+                .ends_from(header, &Vec::from_iter(oracle.network().switches().map(|it| it.0)));
+            let is_bridged =
+                |it| self.bridge.is_some() && oracle.route_of(it, header) == self.bridge;
             let is_delivered = ends.iter().any(|it| it.1 == End::Delivered && !is_bridged(it.0));
             were_delivered.push(story.is_delivered);
             story.follow(header, step, oracle.all_findings_of(header), is_delivered);
-            if were_delivered.last() == Some(&true) && !step.expectations().any(|it| it.matching.holds(header)) {
+            if were_delivered.last() == Some(&true)
+                && !step.expectations().any(|it| it.matching.holds(header))
+            {
                 ended.push(*header);
             }
             // A missing route is meant only while it counts, so a prefix that comes back may begin afresh.
-            let is_back = story.lacks_a_route && is_delivered && were_delivered.last() == Some(&false);
+            let is_back =
+                story.lacks_a_route && is_delivered && were_delivered.last() == Some(&false);
             for (finding, due) in &mut story.findings {
                 if is_taken_back || is_back && finding.kind == Kind::BlackHole {
                     *due = Due::Either.max(*due);
@@ -113,7 +119,12 @@ impl Stories {
         }
     }
 
-    pub fn due<'a>(&self, header: &Header, kind: Kind, mut waived: impl Iterator<Item = &'a Expect>) -> Due {
+    pub fn due<'a>(
+        &self,
+        header: &Header,
+        kind: Kind,
+        mut waived: impl Iterator<Item = &'a Expect>,
+    ) -> Due {
         match waived.any(|it| it.kind == kind && it.matching.holds(header)) {
             true => Due::No,
             false => self.all[header].due(kind),
@@ -131,7 +142,11 @@ impl Write {
     fn may_be(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Op(a, Op::Clear), Self::Op(b, op)) => {
-                a == b && matches!(op, Op::DeleteRoute { .. } | Op::DeleteFilter { .. } | Op::DeleteGroup { .. })
+                a == b
+                    && matches!(
+                        op,
+                        Op::DeleteRoute { .. } | Op::DeleteFilter { .. } | Op::DeleteGroup { .. }
+                    )
             }
             _ => self == other,
         }
@@ -145,7 +160,8 @@ impl Write {
 
 impl Story {
     fn follow(&mut self, header: &Header, step: &Step, findings: Vec<Finding>, is_delivered: bool) {
-        let is_expected = |kind| step.expectations().any(|it| it.kind == kind && it.matching.holds(header));
+        let is_expected =
+            |kind| step.expectations().any(|it| it.kind == kind && it.matching.holds(header));
         let old = std::mem::take(&mut self.findings);
         let had_a_mistake = |kind| old.iter().any(|(it, &due)| it.kind == kind && due > Due::No);
         for finding in findings {
@@ -154,7 +170,12 @@ impl Story {
                 (Some(&due), false) => due,
                 // An `expect` that joins a fault which already pages excuses nothing. A loss or a loop that it
                 // joins keeps a finding of its own, but these have only those of entries.
-                (None, true) if matches!(finding.kind, Kind::Inconsistent | Kind::Intent) && had_a_mistake(finding.kind) => Due::Either,
+                (None, true)
+                    if matches!(finding.kind, Kind::Inconsistent | Kind::Intent)
+                        && had_a_mistake(finding.kind) =>
+                {
+                    Due::Either
+                }
                 (None, true) => Due::No,
                 // What stands as it was expected is silent once a mistake is mended.
                 (None, false) if self.hidden.contains(&finding) => Due::Either,
@@ -163,10 +184,13 @@ impl Story {
             self.findings.insert(finding, due);
         }
         self.hidden.extend(old.iter().filter(|it| *it.1 < Due::Yes).map(|it| it.0.clone()));
-        self.hidden.retain(|own| self.findings.iter().any(|(it, &due)| it.kind == own.kind && due > Due::No));
+        self.hidden.retain(|own| {
+            self.findings.iter().any(|(it, &due)| it.kind == own.kind && due > Due::No)
+        });
 
         let was_delivered = std::mem::replace(&mut self.is_delivered, is_delivered);
-        let mut losses = self.findings.keys().filter(|it| matches!(it.kind, Kind::BlackHole | Kind::Loop));
+        let mut losses =
+            self.findings.keys().filter(|it| matches!(it.kind, Kind::BlackHole | Kind::Loop));
         let had_a_loss = losses.clone().any(|it| old.get(it) > Some(&Due::No));
         self.owed = match (was_delivered, is_expected(Kind::BlackHole)) {
             _ if is_delivered => Due::No,
