@@ -138,7 +138,8 @@ impl Nominations {
             self.blocked.extend((handling(it.after) == Some(Handling::Denies)).then_some(it.range));
             for route in [it.before, it.after].iter().flatten().filter(|it| it.rewrites) {
                 relayed.entry(it.switch).or_default().push(it.range);
-                self.leaked.extend(matches!(route.handling, Handling::Leaks(_)).then_some(it.range));
+                self.leaked
+                    .extend(matches!(route.handling, Handling::Leaks(_)).then_some(it.range));
                 self.rewriting.insert(KeyRange::of(it.range.first.vrf, route.prefix));
             }
         }
@@ -241,12 +242,7 @@ impl Nominations {
         let relays = difference(&union([&claims.rewritten, &relayed]), &leaked);
         let likely = intersection(&union([&relays, &claims.fragile, &guarded]), &watched);
         let mut replay = Replay {
-            doubts: Doubts {
-                first: engine.fork(),
-                homes,
-                left: None,
-                likely,
-            },
+            doubts: Doubts { first: engine.fork(), homes, left: None, likely },
             engine,
             covered: intersection(&covered, &watched),
             watched,

@@ -120,7 +120,7 @@ impl Replay<'_> {
         &mut self,
         source: &mut Source<'_, impl Supplier>,
         (from, window): (Position, &Window),
-        (part, now): (&Scope, &Engine),
+        (part, now): (&Scope, &mut Engine),
     ) -> Result<(), Unsupplied> {
         let (scope, is_broad) = self.scope(window, now);
         let scope = intersection(&scope, part);

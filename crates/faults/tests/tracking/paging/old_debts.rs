@@ -53,7 +53,10 @@ fn announce(world: &mut World) {
 }
 
 fn discard_http(world: &mut World) {
-    world.submit("spine1", vec![filter("f", json!({"dst": RACKS[0], "dport": 80}), "discard".into())]);
+    world.submit(
+        "spine1",
+        vec![filter("f", json!({"dst": RACKS[0], "dport": 80}), "discard".into())],
+    );
 }
 
 #[test]
