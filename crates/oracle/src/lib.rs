@@ -39,8 +39,8 @@ use downstream::Downstream;
 use exact::Exact;
 use foldhash::HashMap;
 use hopcheck_model::{
-    Change, End, Fault, Header, Judgement, Key, KeyRange, Kind, Match, Name, Network, Op, Prefix,
-    Row, Scope, Step, SwitchId, Unmodelled, Violation, VrfId,
+    Change, End, Fault, Header, Judgement, Key, KeyRange, Kind, Match, Network, Op, Prefix, Row,
+    Scope, Step, SwitchId, Unmodelled, Violation, VrfId,
 };
 use limits::Meter;
 use parts::Effort;
