@@ -116,6 +116,8 @@ pub struct Origin {
     pub expect: Option<Box<RawValue>>,
 }
 
+const OWN_ORIGIN: Option<hopcheck_model::Origin> = Some(hopcheck_model::Origin::Proxy);
+
 #[derive(Clone, Copy, Serialize)]
 struct Line<'a> {
     switch: &'a str,
@@ -129,6 +131,9 @@ struct Line<'a> {
     ops: (&'a Network, &'a [Op]),
     #[serde(skip_serializing_if = "Option::is_none")]
     expect: Option<&'a RawValue>,
+    /// On a gated write, and on a resync, which settles the installs of those.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    origin: Option<hopcheck_model::Origin>,
     meta: Meta,
 }
 
@@ -136,9 +141,6 @@ struct Line<'a> {
 struct Meta {
     #[serde(flatten)]
     note: Note,
-    /// On a gated write. It tells the cluster that this proxy's next resync settles the install.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    proxy: Option<&'static str>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     simulated: bool,
 }
@@ -377,8 +379,7 @@ impl Record {
         ops: &[Op],
         origin: &Origin,
     ) -> oneshot::Receiver<Verdict> {
-        let mut line = self.line_from(origin, network, ops);
-        line.meta.proxy = Some("write");
+        let line = Line { origin: OWN_ORIGIN, ..self.line_from(origin, network, ops) };
         let (line, (tell, verdict)) = (line.encode(), oneshot::channel());
         self.update(|state| {
             state.open_proposals += 1;
@@ -478,7 +479,7 @@ impl Record {
         let expect = expect.as_deref().ok().filter(|_| !expected.is_empty());
         let line = Line { resync: true, expect, ..self.line(network, &ops, Note::Proxy("resync")) };
         let time_us = self.cluster.time_us(Instant::now()).filter(|_| state.is_restored);
-        self.send_report(state, Line { time_us, ..line });
+        self.send_report(state, Line { time_us, origin: OWN_ORIGIN, ..line });
     }
 
     /// A time would vouch for the tables until then, so there is none while they have long been unknown.
@@ -557,7 +558,8 @@ impl Record {
             time_us: None,
             ops: (network, ops),
             expect: None,
-            meta: Meta { note, proxy: None, simulated: self.cluster.is_simulated },
+            origin: None,
+            meta: Meta { note, simulated: self.cluster.is_simulated },
         }
     }
 
