@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use super::outage::Outage;
-use super::sample::{Culprit, Origin, Sample};
+use super::sample::{Culprit, Nature, Origin, Sample};
 use super::verdicts::Reading;
 use super::{Loss, LostAlert, Pages};
 use crate::alerts::{Alert, Outbox};
@@ -144,7 +144,7 @@ impl Pages {
             let Some(mut sample) = own.first().map(|it| it.sample(network)).or(of_cause) else {
                 continue;
             };
-            sample.fault.cause = alert.summary().into();
+            (sample.nature, sample.fault.cause) = (None, alert.summary().into());
             sample.fault.witness.addresses = alert.named().map(str::to_owned).collect();
             sample.part = super::sample::part_of(&sample.fault.witness, network);
             sample.steps = own.iter().map(|it| Culprit::of(&it.opened)).collect();
@@ -155,6 +155,17 @@ impl Pages {
                 .push(Outage { fired: head.stored, ..Outage::new(sample, id.into(), apart) });
         }
         Ok(pages)
+    }
+}
+
+/// Up to 0.8.0, only a cause's words told it.
+pub(super) fn nature_of(cause: &str) -> Nature {
+    if cause.ends_with("has lost a destination that was reachable") {
+        Nature::LostEverywhere
+    } else if cause.ends_with("out of an unlinked port") {
+        Nature::UnlinkedPort
+    } else {
+        Nature::Other
     }
 }
 

@@ -285,6 +285,8 @@ impl Outage {
             // Its id follows from those words, and its blame says what else is known.
             if own.is_lost_everywhere() && (listed.is_mild || !listed.steps.is_empty()) {
                 fault.cause.clone_from(&own.fault.cause);
+            } else {
+                own.nature = listed.nature;
             }
             (own.probe, own.fault, own.is_listed) = (Probe::of(&fault.witness), fault, true);
         }

@@ -7,7 +7,7 @@ use hopcheck_model::{Fault, Kind, Name, Network, Position, Scope, Waiver};
 
 use super::following::Destination;
 use super::outage::Outage;
-use super::sample::{Culprit, Origin, Sample, part_of};
+use super::sample::{Culprit, Nature, Origin, Sample, part_of};
 use super::{Asked, Pages};
 use crate::moments::before;
 use crate::probes::listed_headers;
@@ -44,10 +44,11 @@ impl<'a> Listing<'a> {
         network: &Network,
     ) -> Self {
         let (mut causes, mut owed, mut gained) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
-        for Found { fault, origin, is_mild } in found {
+        for Found { fault, origin, is_mild, is_lost_everywhere } in found {
             let sample = |origin, opened, seen| {
                 let own = Sample::new(fault, origin, opened, network);
-                Sample { is_mild: is_mild || own.is_mild, is_listed: true, seen, ..own }
+                let nature = is_lost_everywhere.then_some(Nature::LostEverywhere).or(own.nature);
+                Sample { nature, is_mild: is_mild || own.is_mild, is_listed: true, seen, ..own }
             };
             match origin {
                 sweep::Origin::Cause => {

@@ -10,13 +10,13 @@ use hopcheck_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::Pages;
 use super::sight::UnmodelledRoutes;
+use super::{Pages, earlier};
 use crate::moments::moment_of;
 use crate::probes::{listed_headers, listed_prefixes};
 use crate::replay::{Life, Probe, lives};
 use crate::sieve::engine_for;
-use crate::sweep::{Debts, LOST, prefix_in_doubt};
+use crate::sweep::{Debts, lost_by, prefix_in_doubt};
 use crate::waivers::{Given, covers};
 use crate::{network_of, step_at};
 
@@ -27,6 +27,9 @@ const MOST_ROUTES: usize = 1024;
 pub(super) struct Sample {
     /// Its cause is empty until a look or a sweep has named it.
     pub fault: Fault,
+    /// Of that cause. An earlier release stored none.
+    #[serde(default)]
+    pub nature: Option<Nature>,
     pub probe: Probe,
     pub origin: Origin,
     /// The step to blame. Its age counts from this time.
@@ -63,6 +66,26 @@ pub(super) struct Sample {
     pub has_worked: bool,
 }
 
+/// What sets some root causes apart.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Nature {
+    /// It is only that a destination is lost everywhere.
+    LostEverywhere,
+    UnlinkedPort,
+    Other,
+}
+
+impl Nature {
+    /// For a root cause that an audit lists.
+    pub fn of(fault: &Fault) -> Self {
+        let is_unlinked = fault.witness.paths.last().is_some_and(|it| it.end == End::UnlinkedPort);
+        match is_unlinked && fault.witness.kind == Kind::BlackHole && !fault.cause.is_empty() {
+            true => Self::UnlinkedPort,
+            false => Self::Other,
+        }
+    }
+}
+
 /// A step that has lost claims. Its switch tells it from one that a lost log had at the same position.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Culprit {
@@ -91,6 +114,7 @@ pub(super) enum Origin {
 impl Sample {
     pub fn new(fault: Fault, origin: Origin, opened: Moment, network: &Network) -> Self {
         Self {
+            nature: Some(Nature::of(&fault)),
             probe: Probe::of(&fault.witness),
             origin,
             seen: opened.position,
@@ -148,9 +172,13 @@ impl Sample {
             && !(self.has_stood && self.is_waived(in_force, network))
     }
 
+    pub fn nature(&self) -> Nature {
+        self.nature.unwrap_or_else(|| earlier::nature_of(&self.fault.cause))
+    }
+
     /// Whether its root cause is only that a destination is lost everywhere.
     pub fn is_lost_everywhere(&self) -> bool {
-        self.fault.cause.ends_with(LOST)
+        self.nature() == Nature::LostEverywhere
     }
 
     /// Whether it has the other's topic, and is known to stand for the other's header.
@@ -242,7 +270,7 @@ impl Sample {
 
     pub fn is_of_an_unlinked_port(&self) -> bool {
         // One that a root cause has grown by may have no paths.
-        is_undeclared(&self.fault.witness) || self.fault.cause.ends_with("out of an unlinked port")
+        is_undeclared(&self.fault.witness) || self.nature() == Nature::UnlinkedPort
     }
 
     /// An undeclared port is worth a warning only if nothing delivers any of its destinations, or did.
@@ -418,21 +446,22 @@ impl Pages {
         let is_its_own = |it: &&Sample| {
             it.is_listed && it.shows(sample) && !(is_lost && it.steps.is_disjoint(&sample.steps))
         };
-        sample.fault.cause = match nearest {
+        let (nature, cause) = match nearest {
             Some(fault) if !is_unswept && self.debts.accepts(&fault, header) => return false,
-            Some(fault) => fault.cause,
+            Some(fault) => (Nature::of(&fault), fault.cause),
             // Nothing delivers it, but a sweep may count it all the same.
             None => match all.find(is_its_own) {
                 Some(listed) if !(is_lost && listed.is_lost_everywhere()) => {
-                    listed.fault.cause.clone()
+                    (listed.nature(), listed.fault.cause.clone())
                 }
                 _ if is_lost || is_too_complex => {
                     let switch = sample.opened.switch.as_ref().or(sample.probe.entry.as_ref());
-                    format!("{} {LOST}", switch.map_or("the network", Name::as_str))
+                    (Nature::LostEverywhere, lost_by(switch))
                 }
                 _ => return false,
             },
         };
+        (sample.nature, sample.fault.cause) = (Some(nature), cause);
         true
     }
 }

@@ -20,7 +20,7 @@ use super::headers::Headers;
 use super::hidden::route_over;
 use super::owed::{Demand, Owed, Part, step_of};
 use super::ranges::{destinations, difference, intersection, union};
-use super::{Found, LOST, Origin, stand_in};
+use super::{Found, Origin, lost_by, stand_in};
 use crate::alerts::SHOWN_ADDRESSES;
 use crate::probes::listed_prefixes;
 
@@ -123,8 +123,7 @@ impl Auditor<'_> {
         }
         self.list_fragile(&rest, &mut causes);
         self.list_growth(&rest, &causes);
-        let found =
-            causes.into_iter().map(|fault| Found { fault, origin: Origin::Cause, is_mild: false });
+        let found = causes.into_iter().map(|fault| Found::new(fault, Origin::Cause));
         self.findings.found.extend(found);
         self.list_gains(&rest);
         self.findings.watched =
@@ -196,19 +195,22 @@ impl Auditor<'_> {
             let nearness = |it: &&Fault| (is_plain(it), last_switch(it) == switch);
             let mut fault = alike.iter().rev().max_by_key(nearness).expect("it has one").clone();
             let is_diverted = self.agenda.claims.diverted.holds(Key::of(&self.header_of(&fault)));
-            if !is_plain(&fault) && !is_diverted {
-                fault.cause = format!("{} {LOST}", switch.map_or("the network", Name::as_str));
+            let is_lost_everywhere = !is_plain(&fault) && !is_diverted;
+            if is_lost_everywhere {
+                fault.cause = lost_by(switch);
                 (fault.witness.addresses, fault.prefixes) = Default::default();
             }
-            self.name_what_is_owed(&mut fault, &owed, alike);
-            let origin = Origin::Owed(since.clone());
-            self.findings.found.push(Found { fault, origin, is_mild: false });
+            let mut found =
+                Found { is_lost_everywhere, ..Found::new(fault, Origin::Owed(since.clone())) };
+            self.name_what_is_owed(&mut found, &owed, alike);
+            self.findings.found.push(found);
         }
     }
 
     /// Adds the lost routes, which are what an operator knows, and can waive. Those that are excused,
     /// or have none of the faults that are `alike` it, are left out.
-    fn name_what_is_owed(&self, fault: &mut Fault, owed: &[&Owed], alike: &[Fault]) {
+    fn name_what_is_owed(&self, found: &mut Found, owed: &[&Owed], alike: &[Fault]) {
+        let Found { fault, is_lost_everywhere, .. } = found;
         let own = Key::of(&self.header_of(fault));
         let excuses = self.agenda.waivers.iter().filter(|it| it.kind == fault.witness.kind);
         let in_vrf = |dst| KeyRange::of(own.vrf, dst);
@@ -217,7 +219,7 @@ impl Auditor<'_> {
         let named = fault.witness.addresses.iter().filter_map(|it| it.parse().ok());
         let is_cut_short = alike.iter().any(|it| it.prefixes.is_some());
         let unnamed =
-            if is_cut_short && fault.cause.ends_with(LOST) { Scope::everything() } else { broken };
+            if is_cut_short && *is_lost_everywhere { Scope::everything() } else { broken };
         let unnamed = difference(&unnamed, &named.map(in_vrf).collect());
         let parts = owed.iter().flat_map(|it| &it.parts).filter(|part| {
             let whole = Match::route(part.vrf, part.dst);
@@ -252,7 +254,7 @@ impl Auditor<'_> {
             shown.extend(fault.witness.addresses.iter().map(|it| (vrf.clone(), it.clone())));
             if shown.len() > known {
                 let is_mild = !self.agenda.fenced.iter().any(|it| it.hold(&self.header_of(&fault)));
-                self.findings.found.push(Found { fault, origin: Origin::Cause, is_mild });
+                self.findings.found.push(Found { is_mild, ..Found::new(fault, Origin::Cause) });
             }
         }
     }
@@ -284,7 +286,7 @@ impl Auditor<'_> {
             left = difference(&left, &scope);
             for fault in self.list(&scope).unexcused {
                 let origin = Origin::Gained(since.clone(), scope.clone());
-                self.findings.found.push(Found { fault, origin, is_mild: false });
+                self.findings.found.push(Found::new(fault, origin));
             }
         }
     }

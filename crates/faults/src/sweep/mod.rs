@@ -60,7 +60,7 @@ use hopcheck_cluster::message::{Assignment, Question, Response};
 use hopcheck_cluster::{ShardId, load_of, reads, waivers_in};
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    Expect, Fault, Header, Judgement, Key, KeyRange, Kind, Moment, Network, Position, Prefix,
+    Expect, Fault, Header, Judgement, Key, KeyRange, Kind, Moment, Name, Network, Position, Prefix,
     Reason, Row, Scope, Step, Target, Targets, Waiver,
 };
 use serde::{Deserialize, Serialize};
@@ -78,8 +78,13 @@ pub use self::supply::{Snapshot, Supplier, Unsupplied};
 pub(crate) use self::unseen::Unseen;
 use crate::stored;
 
-/// Follows a switch's name in the cause of a loss that no plain audit lists.
-pub const LOST: &str = "has lost a destination that was reachable";
+/// The cause of a loss that no plain audit lists.
+pub(crate) fn lost_by(switch: Option<&Name>) -> String {
+    format!(
+        "{} has lost a destination that was reachable",
+        switch.map_or("the network", Name::as_str)
+    )
+}
 
 /// A sweep is told of so many witnesses, the newest. Claims and replays find what older ones show.
 const MOST_WITNESSES: usize = 10_000;
@@ -185,6 +190,8 @@ pub struct Found {
     pub origin: Origin,
     /// Nothing shows that its destination was ever delivered.
     pub is_mild: bool,
+    /// No plain audit lists it, so its cause only says who lost it.
+    pub is_lost_everywhere: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -430,6 +437,10 @@ impl Swept {
 }
 
 impl Found {
+    fn new(fault: Fault, origin: Origin) -> Self {
+        Self { fault, origin, is_mild: false, is_lost_everywhere: false }
+    }
+
     /// Leaves one for each root cause, for each step's debts of a kind, and for each gain's cause.
     fn merge(all: Vec<Found>) -> Vec<Found> {
         let mut merged = BTreeMap::<_, Found>::new();
@@ -445,6 +456,7 @@ impl Found {
             if let Some(known) = merged.remove(&key) {
                 found.fault.cause.clone_from(&known.fault.cause);
                 found.fault = Fault::merge_some([known.fault, found.fault]).remove(0);
+                found.is_lost_everywhere = known.is_lost_everywhere;
                 found.is_mild &= known.is_mild;
                 if let (Origin::Gained(_, own), Origin::Gained(_, other)) =
                     (&mut found.origin, &known.origin)
