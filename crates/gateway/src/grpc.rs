@@ -313,7 +313,7 @@ impl Hopcheck for Service {
     }
 
     async fn waivers(&self, request: Request<WaiversRequest>) -> Answer<JsonLines> {
-        if *request.get_ref() != WaiversRequest::default() {
+        if request.get_ref().grant.is_some() || !request.get_ref().withdraw.is_empty() {
             peer(&request).must_be_admin("grant or withdraw a waiver")?;
         }
         lines(self.0.questions.of(&peer(&request)).waivers(request.into_inner()).await)

@@ -97,7 +97,10 @@ impl Questions {
             WaiverOrder::Grant { attempt, expect, reason, seconds, sender: self.sender() }
         });
         let withdrawal = name(request.withdraw).map(|id| WaiverOrder::Withdraw(id, self.sender()));
-        self.inquire(Inquiry::Waivers(grant.or(withdrawal))).await
+        match grant.or(withdrawal) {
+            None if request.expected => self.inquire(Inquiry::Excuses).await,
+            order => self.inquire(Inquiry::Waivers(order)).await,
+        }
     }
 
     pub async fn trust(&self, request: api::TrustRequest) -> Lines {

@@ -39,6 +39,8 @@ pub enum Inquiry {
         quick: bool,
     },
     Waivers(Option<WaiverOrder>),
+    /// The faults that their own changes expected.
+    Excuses,
     /// Sets where alerts go, or with `None`, only tells.
     Alerts(Option<(AlertSettings, u64)>),
     /// Posts a trial alert to each webhook.

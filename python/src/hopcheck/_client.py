@@ -391,8 +391,9 @@ class Client:
             0
         ]
 
-    def waivers(self) -> list[Json]:
-        return self._get("waivers")
+    def waivers(self, *, expected: bool = False) -> list[Json]:
+        """With `expected`, the faults that their own changes expected instead."""
+        return self._get("waivers", expected=expected)
 
     def withdraw_waiver(self, waiver_id: str) -> Json:
         return self._lines("DELETE", _path("waivers", id=waiver_id), None, math.inf)[0]

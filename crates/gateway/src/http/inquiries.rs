@@ -206,8 +206,15 @@ pub(super) async fn set_intents(
     Ok(lines(gateway.questions.of(&peer).intents(request).await?))
 }
 
-pub(super) async fn waivers(State(gateway): Shared, _: Query<Nothing>) -> Answer {
-    Ok(lines(gateway.patiently(gateway.questions.waivers(WaiversRequest::default())).await?))
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Listed {
+    expected: bool,
+}
+
+pub(super) async fn waivers(State(gateway): Shared, Query(listed): Query<Listed>) -> Answer {
+    let request = WaiversRequest { expected: listed.expected, ..WaiversRequest::default() };
+    Ok(lines(gateway.patiently(gateway.questions.waivers(request)).await?))
 }
 
 #[derive(Deserialize)]

@@ -34,6 +34,10 @@ fn a_fault_that_outlasts_its_waiver_pages_once_unless_it_was_mended_or_meant() {
     let faults = cluster.run("faults", &[], "").json();
     let expected = faults.iter().filter(|it| it["expected"] == true).map(|it| &it["opened"]["seq"]);
     assert_eq!(Vec::from_iter(expected), [1]);
+    let excused = json!({"position": 1, "kind": "black_hole", "has_more": false,
+        "causes": ["spine1 has a null route for 10.1.2.1/32 in default"],
+        "destinations": ["10.1.2.1/32 in default"]});
+    assert_eq!(cluster.run("waivers", &["--expected"], "").json(), [excused]);
     cluster.submit(&delete("spine1", 5, "10.1.2.3")).exits(0);
     pager.until("resolved", "10.1.2.3");
     let others = pager.fired().into_iter().filter(|it| it.starts_with("spine1"));

@@ -93,6 +93,7 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
                 .await?
         }
         Inquiry::Waivers(order) => super::waivers::serve(serving, order).await?,
+        Inquiry::Excuses => super::waivers::excuses(serving).await,
         Inquiry::Interfaces { after } => super::interfaces::serve(serving, after).await?,
         Inquiry::Trust(order) => trust(serving, order).await?,
         Inquiry::Faults { cleared, quick } => super::faults::serve(serving, cleared, quick).await?,

@@ -54,6 +54,13 @@ pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<
     Ok(shown.map(|waiver| describe(waiver, &network, now_us)).collect())
 }
 
+/// The faults that their own changes expected, once a sweep has read all verdicts so far.
+pub async fn excuses(serving: &Serving<'_>) -> Vec<String> {
+    let pager = &serving.leadership.desk.pager;
+    pager.await_a_sweep().await;
+    pager.latest().iter().flat_map(|it| &it.excuses).map(line).collect()
+}
+
 fn check(expect: &Expect, intents: &[Intent], reason: &str, seconds: u64) -> Result<(), String> {
     if let Some(id) = expect.intent.as_ref().filter(|id| intents.iter().all(|it| it.id != **id)) {
         return Err(format!("there is no intent {id:?}; `hopcheck intents` lists them"));

@@ -101,10 +101,10 @@ impl Wire {
             Ask::Grant(expect) => {
                 let expect = expect.to_string();
                 let grant = Some(Grant { expect, reason, seconds: 86_400, attempt });
-                done(stub.waivers(WaiversRequest { grant, withdraw: String::new() }).await).await
+                done(stub.waivers(WaiversRequest { grant, ..<_>::default() }).await).await
             }
             Ask::Withdraw(withdraw) => {
-                done(stub.waivers(WaiversRequest { grant: None, withdraw }).await).await
+                done(stub.waivers(WaiversRequest { withdraw, ..<_>::default() }).await).await
             }
             Ask::Vouch(switch) => {
                 done(stub.trust(trust(switch, Term::Seconds(86_400))).await).await

@@ -99,7 +99,7 @@ impl Actor<'_> {
             self.rest(0..150).await;
             let withdraw = waiver["id"].as_str().unwrap_or_default().into();
             let (id, _) = self.begin(Way::Withdrawal, Vec::new());
-            self.call_waivers(id, WaiversRequest { grant: None, withdraw }).await?;
+            self.call_waivers(id, WaiversRequest { withdraw, ..<_>::default() }).await?;
         }
         Ok(())
     }
@@ -109,7 +109,7 @@ impl Actor<'_> {
         let (expect, reason) = (lines.remove(0), "a test".into());
         let grant =
             Some(Grant { expect, reason, seconds: 30 * 86_400, attempt: self.rng.random() });
-        let request = WaiversRequest { grant, withdraw: String::new() };
+        let request = WaiversRequest { grant, ..<_>::default() };
         let reply = self.call_waivers(id, request.clone()).await?;
         self.leave_for_copying(id, Call::Grant(request));
         Ok(reply)

@@ -31,8 +31,10 @@ struct Mix {
     has_a_leak: bool,
     /// The first rack denies hundreds of sources.
     has_a_blocklist: bool,
-    /// A sweep can walk only one class of each sort.
+    /// A sweep can walk only one class of each sort to tell what is excused.
     is_starved: bool,
+    /// Nor more to tell what is owed. It then says that a page may be needless.
+    is_unsure: bool,
 }
 
 const PLAIN: Mix = Mix {
@@ -41,6 +43,7 @@ const PLAIN: Mix = Mix {
     has_a_leak: false,
     has_a_blocklist: false,
     is_starved: false,
+    is_unsure: false,
 };
 const FIREWALLED: Mix = Mix { is_firewalled: true, ..PLAIN };
 
@@ -48,6 +51,7 @@ struct Trial {
     scene: Scene,
     switches: Vec<&'static str>,
     mix: Mix,
+    was_unchecked: bool,
     has_a_bridge: bool,
     stories: Stories,
     undos: Vec<Step>,
@@ -80,6 +84,7 @@ impl Trial {
         }
         let mut scene = fabric.scene();
         scene.leader.visits = mix.is_starved.then_some(1);
+        scene.leader.visits_for_debts = mix.is_unsure.then_some(1);
         if seed.is_multiple_of(3) {
             let intent =
                 json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[1]}});
@@ -96,6 +101,7 @@ impl Trial {
             scene,
             switches: fabric.tables.iter().map(|it| it.0).collect(),
             mix,
+            was_unchecked: false,
             has_a_bridge,
             undos: Vec::new(),
             rng: StdRng::seed_from_u64(seed),
@@ -206,6 +212,7 @@ impl Trial {
     /// Returns how many headers had to page, and how many to be silent although they had a finding.
     fn judge(&mut self) -> Result<[usize; 2], String> {
         self.scene.settle();
+        self.was_unchecked |= self.scene.leader.is_unchecked;
         let mut counts = [0; 2];
         for kind in KINDS {
             let alerts = self.scene.leader.paged.values();
@@ -229,7 +236,7 @@ impl Trial {
                 counts[1] +=
                     usize::from(due == Due::No && story.findings.keys().any(|it| it.kind == kind));
             }
-            for alert in alerts {
+            for alert in alerts.filter(|_| !(self.mix.is_unsure && self.was_unchecked)) {
                 let due_of = |dst: Prefix| {
                     let own = self.stories.all.keys().filter(|it| dst.holds(it.family, it.dst));
                     own.map(|it| self.due(it, kind)).max().unwrap_or(Due::Either)
@@ -326,6 +333,11 @@ fn so_it_is_with_tiny_budgets() {
 #[test]
 fn so_it_is_with_all_of_that() {
     check_all(Mix { has_uplink_shuts: true, is_starved: true, ..FIREWALLED });
+}
+
+#[test]
+fn every_outage_pages_although_sweeps_cannot_tell_what_is_owed() {
+    check_all(Mix { has_uplink_shuts: true, is_starved: true, is_unsure: true, ..FIREWALLED });
 }
 
 #[test]

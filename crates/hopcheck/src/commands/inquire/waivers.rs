@@ -36,8 +36,7 @@ impl GrantArgs {
         }
         let (expect, seconds) = (expect.to_string(), self.length.as_secs());
         let grant = Grant { expect, reason: self.reason, seconds, attempt: rand::random() };
-        call(&self.server, WaiversRequest { grant: Some(grant), withdraw: String::new() }, printer)
-            .await
+        call(&self.server, WaiversRequest { grant: Some(grant), ..<_>::default() }, printer).await
     }
 }
 
@@ -49,13 +48,44 @@ pub struct ListArgs {
     /// Have this one expire now
     #[arg(long, value_name = "ID")]
     withdraw: Option<String>,
+    /// List the faults that don't page because their own changes expected them
+    #[arg(long, conflicts_with = "withdraw")]
+    expected: bool,
 }
 
 impl ListArgs {
     pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
-        let request = WaiversRequest { grant: None, withdraw: self.withdraw.unwrap_or_default() };
-        call(&self.server, request, printer).await
+        if self.expected {
+            return list_expected(&self.server, printer).await;
+        }
+        let withdraw = self.withdraw.unwrap_or_default();
+        call(&self.server, WaiversRequest { withdraw, ..<_>::default() }, printer).await
     }
+}
+
+async fn list_expected(server: &Server, printer: &mut Printer) -> anyhow::Result<()> {
+    let request = || WaiversRequest { expected: true, ..<_>::default() };
+    let lines = server.connect()?.lines(async |mut stub| stub.waivers(request()).await).await?;
+    for line in &lines {
+        let excuse: Value = line.parse()?;
+        let list = |field, between| {
+            let all = excuse[field].as_array().into_iter().flatten().filter_map(Value::as_str);
+            Vec::from_iter(all.map(|it| Escaped(it).to_string())).join(between)
+        };
+        let since = excuse["position"].as_u64().map(|it| format!("position {it}"));
+        let more = if excuse["has_more"] == true { ", and more" } else { "" };
+        let plain = format!(
+            "{}  {}: {}{more}",
+            since.as_deref().unwrap_or("before an upgrade"),
+            list("causes", "; "),
+            list("destinations", ", ")
+        );
+        printer.either(&excuse, plain)?;
+    }
+    if lines.is_empty() {
+        printer.text("No fault is expected.")?;
+    }
+    Ok(())
 }
 
 async fn call(
