@@ -83,6 +83,8 @@ impl Trial {
             headers.extend(headers.clone().into_iter().map(|it| Header { src, ..it }));
         }
         let mut scene = fabric.scene();
+        // No page depends on the faults' histories, and exact ones take most of the time.
+        scene.leader.tracker.limits.whole = 0;
         scene.leader.visits = mix.is_starved.then_some(1);
         scene.leader.visits_for_debts = mix.is_unsure.then_some(1);
         if seed.is_multiple_of(3) {
@@ -239,7 +241,9 @@ impl Trial {
             for alert in alerts.filter(|_| !(self.mix.is_unsure && self.was_unchecked)) {
                 let due_of = |dst: Prefix| {
                     let own = self.stories.all.keys().filter(|it| dst.holds(it.family, it.dst));
-                    own.map(|it| self.due(it, kind)).max().unwrap_or(Due::Either)
+                    // One that is wider than any route also has addresses that aren't judged.
+                    let others = (dst.length() < 16).then_some(Due::Either);
+                    own.map(|it| self.due(it, kind)).chain(others).max().unwrap_or(Due::Either)
                 };
                 let all = BTreeMap::from_iter(named(alert).into_iter().map(|it| (due_of(it), it)));
                 if all.contains_key(&Due::No)

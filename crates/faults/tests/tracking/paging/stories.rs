@@ -184,9 +184,7 @@ impl Story {
             self.findings.insert(finding, due);
         }
         self.hidden.extend(old.iter().filter(|it| *it.1 < Due::Yes).map(|it| it.0.clone()));
-        self.hidden.retain(|own| {
-            self.findings.iter().any(|(it, &due)| it.kind == own.kind && due > Due::No)
-        });
+        self.hidden.retain(|_| self.findings.values().any(|&due| due > Due::No));
 
         let was_delivered = std::mem::replace(&mut self.is_delivered, is_delivered);
         let mut losses =
