@@ -87,6 +87,24 @@ impl Engine {
         self.ask(part, own, |walk| [walk.delivered_by(switch, &[Reach::Neighbours])])
     }
 
+    /// The whole destinations of those, which is quicker still.
+    pub fn reached_near(
+        &mut self,
+        switch: SwitchId,
+        part: &Scope,
+        own: &mut Inquiry,
+    ) -> Bounded<1> {
+        self.ask(part, own, |walk| {
+            let view = walk.class.plane.view(Side::After);
+            let own = walk.delivered(view, &[State { switch, arrival: None }]);
+            let some = match walk.bdd().whole_destinations(own) {
+                Set::ALL => own,
+                _ => walk.delivered_by(switch, &[Reach::Neighbours]),
+            };
+            [walk.bdd().whole_destinations(some)]
+        })
+    }
+
     /// The headers in a part of the scope that are delivered, and not just to a local prefix.
     pub fn delivered(&mut self, part: &Scope, own: &mut Inquiry) -> Bounded<1> {
         self.ask(part, own, |walk| {

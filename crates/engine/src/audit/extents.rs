@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use hopcheck_core::{Causes, Listing};
+use hopcheck_core::{Causes, KINDS, Listing};
 use hopcheck_model::{KeyRange, Kind, Match, Prefix, Scope, Step};
 
 use super::{Excuses, search};
@@ -27,7 +27,13 @@ impl Engine {
     /// The classes of a part of the scope in which some header has a root cause that `is_sought`, and
     /// those that are too complex. Broken intents aren't sought.
     pub fn classes_with(&mut self, part: &Scope, is_sought: impl Fn(Kind, &str) -> bool) -> Scope {
-        self.classes_beyond(part, None, is_sought)
+        self.classes_beyond(part, (&KINDS, None), is_sought)
+    }
+
+    /// The same for black holes and loops. It spares the search among denies, which can take far longer.
+    pub fn classes_with_a_loss(&mut self, part: &Scope) -> Scope {
+        let kinds = [Kind::BlackHole, Kind::Loop];
+        self.classes_beyond(part, (&kinds, None), |kind, _| kinds.contains(&kind))
     }
 
     /// The same for some causes, which takes far less if there are many others. A link's own addresses
@@ -39,19 +45,22 @@ impl Engine {
     ) -> Scope {
         let mut sought = Excuses::default();
         causes.into_iter().for_each(|it| sought.insert(it, [].into_iter()));
-        self.classes_beyond(part, Some(&sought), |_, cause| sought.own.contains_key(cause))
+        self.classes_beyond(part, (&KINDS, Some(&sought)), |_, cause| {
+            sought.own.contains_key(cause)
+        })
     }
 
     fn classes_beyond(
         &mut self,
         part: &Scope,
-        excuses: Option<&Excuses>,
+        (kinds, excuses): (&[Kind], Option<&Excuses>),
         is_sought: impl Fn(Kind, &str) -> bool,
     ) -> Scope {
         self.auditing(part, |plane, walker| {
             let mut known = Causes::new(Listing::ALL_CLASSES);
             let areas = clip(plane, Area::of(plane, &Match::ANY).collect());
-            let left = search::search(plane, &mut walker.core, (&areas, excuses), &mut known);
+            let left =
+                search::search(plane, &mut walker.core, (&areas, excuses), kinds, &mut known);
             let sought = known.classes(|it| is_sought(it.kind(), &it.describe(plane.network())));
             let ranges = sought.flat_map(|dest| own_ranges(plane, dest));
             let ranges = ranges.chain(left.iter().map(|it| it.dest.range()));

@@ -11,7 +11,7 @@ mod local;
 mod search;
 mod sites;
 
-use hopcheck_core::Causes;
+use hopcheck_core::{Causes, KINDS};
 use hopcheck_model::{Fault, Match};
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +63,7 @@ fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audi
     let mut areas = clip(plane, Area::of(plane, &Match::ANY).collect());
     let mut affordable = usize::MAX;
     if excuses.is_none() || plane.settings.shortcuts {
-        areas = search::search(plane, &mut walker.core, (&areas, excuses), &mut known);
+        areas = search::search(plane, &mut walker.core, (&areas, excuses), &KINDS, &mut known);
         affordable = MOST_VISITS / plane.network().switch_slots().max(1);
         let classes =
             areas.iter().map(|it| 1 + plane.classes_inside(it.dest).take(affordable).count());

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use hopcheck_core::{Causes, Core, DenialSweeps, Ground, Inquiry, KINDS};
-use hopcheck_model::SwitchId;
+use hopcheck_model::{Kind, SwitchId};
 use hopcheck_proof::Inquirer;
 use hopcheck_tables::{Budget, Cube, Dest, Side, Tables};
 
@@ -22,12 +22,13 @@ const GROWTH: u64 = 8;
 /// The first allows it this share of all the work.
 const FIRST_SHARE: u64 = 512;
 
-/// Adds the causes in some areas, which hold the scope and are in address order. Returns the parts
+/// Adds the causes of some kinds in some areas, which hold the scope and are in address order. Returns the parts
 /// that it gave up on.
 pub(super) fn search(
     plane: &Plane,
     core: &mut Core,
     (areas, excuses): (&[Area], Option<&Excuses>),
+    kinds: &[Kind],
     known: &mut Causes,
 ) -> Areas {
     let excuser = excuses.map(|excuses| Excuser::new(plane, excuses));
@@ -47,7 +48,7 @@ pub(super) fn search(
         is_entered: &entered(&plane.tables),
     };
     let (left, abandoned) = Default::default();
-    let mut asker = Asker { plane, ground, areas, core, known, allowed, left, abandoned };
+    let mut asker = Asker { plane, ground, areas, kinds, core, known, allowed, left, abandoned };
     match &plane.proof {
         Some(proof) => proof.audit(&plane.tables, plane.scope(), &mut asker),
         None => {
@@ -84,6 +85,7 @@ struct Asker<'a> {
     ground: Ground<'a>,
     /// No fault names a wider prefix than these.
     areas: &'a [Area],
+    kinds: &'a [Kind],
     core: &'a mut Core,
     known: &'a mut Causes,
     /// The work that is left for all inquiries. Each may use half.
@@ -128,6 +130,9 @@ impl Asker<'_> {
 
 impl Inquirer for Asker<'_> {
     fn ask_with(&mut self, whole: Inquiry, others: &[SwitchId]) {
+        if !self.seeks(whole.kind) {
+            return;
+        }
         let dest = whole.cube.dest().expect("it has one VRF and one family");
         let first = self.areas.partition_point(|it| it.dest.last() < dest.first());
         let near = self.areas[first..].iter().take_while(|it| it.dest.first() <= dest.last());
@@ -159,5 +164,9 @@ impl Inquirer for Asker<'_> {
 
     fn known(&mut self) -> &mut Causes {
         self.known
+    }
+
+    fn seeks(&self, kind: Kind) -> bool {
+        self.kinds.contains(&kind)
     }
 }

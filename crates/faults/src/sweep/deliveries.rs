@@ -64,7 +64,9 @@ pub(super) struct Nominations {
     leaked: Vec<KeyRange>,
     /// What some switch has come to deny, whatever the other fields.
     blocked: Vec<KeyRange>,
-    /// A transit switch has come to deny some headers.
+    /// The same for some headers, by a filter that names a prefix.
+    narrowed: Vec<KeyRange>,
+    /// A transit switch has come to deny some headers of any destination.
     has_transit_denies: bool,
     /// These may have had filters that they no longer have.
     refiltered: BTreeSet<SwitchId>,
@@ -147,7 +149,10 @@ impl Nominations {
             for matching in it.may_deny() {
                 let own = destinations(&matching, network);
                 denying.entry(it.switch).or_default().extend(own.ranges());
-                self.has_transit_denies |= network.switch(it.switch).transit;
+                match matching.dst.is_some_and(|it| it.mask != 0) {
+                    true => self.narrowed.extend(own.ranges()),
+                    false => self.has_transit_denies |= network.switch(it.switch).transit,
+                }
             }
             for (filter, _) in it.before.iter().chain(&it.after).filter(|it| diverts(&it.0)) {
                 let own = destinations(&filter.matching, network);
@@ -215,9 +220,15 @@ impl Nominations {
         let has_filters = now.network().switches().any(|it| now.has_filters(it.0));
         if has_filters || !self.refiltered.is_empty() || !is_empty(&claims.denied) {
             let others = difference(&touched, &union([&failing, &blocked]));
-            let (delivered, unknown) = homes.deliver(now, &others);
-            is_unsure |= self.has_transit_denies && !is_empty(&unknown);
-            silent = difference(&others, &union([&delivered, &unknown]));
+            let narrowed =
+                claims.with_sources(&self.narrowed.iter().copied().collect(), now.network());
+            // The others can be denied as a whole only by a deny for any destination, or a detour into one.
+            let parts = [intersection(&others, &narrowed), difference(&others, &narrowed)];
+            for (part, is_likely) in parts.iter().zip([true, self.has_transit_denies]) {
+                let (delivered, unknown) = homes.deliver(now, part);
+                is_unsure |= is_likely && !is_empty(&unknown);
+                silent = union([&silent, &difference(part, &union([&delivered, &unknown]))]);
+            }
         }
 
         let mut watched = union([&failing, &blocked, &silent]);
@@ -242,12 +253,13 @@ impl Nominations {
         let relays = difference(&union([&claims.rewritten, &relayed]), &leaked);
         let likely = intersection(&union([&relays, &claims.fragile, &guarded]), &watched);
         let mut replay = Replay {
-            doubts: Doubts { first: engine.fork(), homes, left: None, likely },
+            doubts: Doubts { first: engine.fork(), last: now.fork(), homes, left: None, likely },
             engine,
             covered: intersection(&covered, &watched),
             watched,
             inquiry: Inquiry::default(),
             visits: [sweep.most_visits; 2],
+            is_hurried: false,
             is_unsure,
         };
         let (mut by_step, targets) = (BTreeMap::new(), sweep.targets());
@@ -364,26 +376,56 @@ impl<'a> Homes<'a> {
     /// The destinations in a part of the scope for which one of them surely delivers some header, though
     /// not as a local prefix around another's. Then those that there was no time for.
     fn deliver(&self, engine: &mut Engine, part: &Scope) -> (Scope, Scope) {
-        let mut inquiry = Inquiry { visits: self.most_visits.div_ceil(4), ..Inquiry::default() };
-        let (mut left, mut unknown) = (RangeMap::default(), Vec::<KeyRange>::new());
+        let mut inquiry = Inquiry::default();
+        let (pieces, unknown) = self.ask(Engine::reached_near, engine, part, &mut inquiry);
+        (pieces.iter().map(|it| it.range).collect(), unknown)
+    }
+
+    /// Those for which it delivers all that one did before.
+    fn deliver_as_before(&self, [before, now]: [&mut Engine; 2], part: &Scope) -> Scope {
+        let mut inquiry = Inquiry::default();
+        let (new, _) = self.ask(Engine::delivered_near, now, part, &mut inquiry);
+        let part = new.iter().map(|it| it.range).collect();
+        let (old, unknown) = self.ask(Engine::delivered_near, before, &part, &mut inquiry);
+        let mut fields = RangeMap::default();
+        new.iter().for_each(|it| fields.insert(it.range, it.fields));
+        let mut less = unknown.ranges().to_vec();
+        for it in old {
+            let own = fields
+                .within(it.range)
+                .filter(|own| !inquiry.sets.minus(it.fields, *own.1).is_empty());
+            less.extend(own.map(|it| it.0));
+        }
+        difference(&part, &less.into_iter().collect())
+    }
+
+    /// For each destination, the first answer that has any header of it.
+    fn ask(
+        &self,
+        question: fn(&mut Engine, SwitchId, &Scope, &mut Inquiry) -> Bounded<1>,
+        engine: &mut Engine,
+        part: &Scope,
+        inquiry: &mut Inquiry,
+    ) -> (Vec<Piece>, Scope) {
+        inquiry.visits = self.most_visits.div_ceil(4);
+        let (mut left, mut found, mut unknown) = (RangeMap::default(), Vec::new(), Vec::new());
         part.ranges().iter().for_each(|&it| left.insert(it, ()));
         for (&switch, own) in self.claims.by_switch.iter().chain(&self.others) {
-            let own = Scope::from_iter(
-                own.ranges().iter().flat_map(|&it| left.within(it)).map(|it| it.0),
-            );
+            let own = own.ranges().iter().flat_map(|&it| left.within(it)).map(|it| it.0).collect();
             let own = difference(&own, &self.claims.links_of(switch, &own));
             if is_empty(&own) || !engine.network().has_switch(switch) {
                 continue;
             } else if inquiry.visits == 0 {
-                unknown.extend(own.ranges());
+                unknown.extend_from_slice(own.ranges());
                 continue;
             }
-            let answer = engine.delivered_near(switch, &own, &mut inquiry);
-            answer.found[0].iter().for_each(|it| left.remove(it.range));
-            unknown.extend(answer.unknown.ranges());
+            let Bounded { found: [pieces], unknown: others } =
+                question(engine, switch, &own, inquiry);
+            pieces.iter().for_each(|it| left.remove(it.range));
+            found.extend(pieces);
+            unknown.extend_from_slice(others.ranges());
         }
-        let left = Scope::from_iter(left.iter().map(|it| it.0));
-        (difference(part, &left), intersection(&unknown.into_iter().collect(), &left))
+        (found, unknown.into_iter().flat_map(|it| left.within(it)).map(|it| it.0).collect())
     }
 }
 
@@ -397,13 +439,16 @@ struct Replay<'a> {
     /// Safe steps have the second, or a wave of them could leave none for the others.
     visits: [usize; 2],
     doubts: Doubts<'a>,
+    /// Whether it has run short, and given up the destinations that are delivered as before.
+    is_hurried: bool,
     is_unsure: bool,
 }
 
 /// Says what to owe where the engine can't.
 struct Doubts<'a> {
-    /// It has the tables of the last sweep.
+    /// They have the tables of the last sweep, and of this one.
     first: Engine,
+    last: Engine,
     homes: Homes<'a>,
     /// The watched destinations that a translation, a tunnel or a claim names. A leak is far wider than what it delivers.
     likely: Scope,
@@ -413,7 +458,13 @@ struct Doubts<'a> {
 
 impl Replay<'_> {
     fn apply(&mut self, step: &Step, own: Option<Nomination>, is_expecting: bool) -> Said {
-        let Self { engine, watched, covered, inquiry, visits, doubts, is_unsure } = self;
+        if !self.is_hurried && self.visits.iter().any(|&it| it <= self.doubts.homes.most_visits / 2)
+        {
+            let Doubts { first, last, homes, .. } = &mut self.doubts;
+            let well = homes.deliver_as_before([first, last], &self.watched);
+            (self.watched, self.is_hurried) = (difference(&self.watched, &well), true);
+        }
+        let Self { engine, watched, covered, inquiry, visits, doubts, is_unsure, .. } = self;
         let (class, own) = (usize::from(own.is_none() && !is_expecting), own.unwrap_or_default());
         let (mut said, mut wholly) = (Said::default(), Vec::<KeyRange>::new());
         inquiry.visits = visits[class];
@@ -488,7 +539,7 @@ impl Doubts<'_> {
 
     /// The part of what is unknown that a step of this class is blamed for.
     fn take(&mut self, [unknown, watched]: [&Scope; 2], class: usize, is_expecting: bool) -> Scope {
-        let Self { first, homes, likely, left } = self;
+        let Self { first, homes, likely, left, .. } = self;
         let left = left.get_or_insert_with(|| {
             let (delivered, unknown) = homes.deliver(first, watched);
             [union([&delivered, likely]), union([&delivered, &intersection(&unknown, likely)])]
@@ -509,7 +560,7 @@ pub(super) fn with_a_loss(engine: &Engine, part: &Scope) -> Scope {
     }
     let mut wanting = engine.fork();
     stand_in::want_all(&mut wanting, part);
-    wanting.classes_with(part, |kind, _| matches!(kind, Kind::BlackHole | Kind::Loop))
+    wanting.classes_with_a_loss(part)
 }
 
 /// Holds every destination for which one of the faults is a black hole or a loop.

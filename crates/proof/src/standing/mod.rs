@@ -70,6 +70,8 @@ pub trait Inquirer {
     fn can_afford(&mut self, work: usize) -> bool;
 
     fn known(&mut self) -> &mut Causes;
+
+    fn seeks(&self, kind: Kind) -> bool;
 }
 
 impl Proof {
@@ -104,8 +106,10 @@ impl Proof {
         }
         audit.of_missing_routes();
         audit.of_only_ports();
-        marks.iter().for_each(|(cube, mark)| audit.of_mark(cube, mark, Kind::Inconsistent));
-        audit.of_filters_that_deny();
+        if audit.inquirer.seeks(Kind::Inconsistent) {
+            marks.iter().for_each(|(cube, mark)| audit.of_mark(cube, mark, Kind::Inconsistent));
+            audit.of_filters_that_deny();
+        }
         let asked = std::mem::take(&mut audit.asked);
         markers.iter().for_each(|marker| audit.of_marker(marker, &asked));
         audit.of_tunnels();

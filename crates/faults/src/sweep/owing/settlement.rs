@@ -99,11 +99,16 @@ impl Account {
         let is_open = |it: &Debt| !it.is_firm || it.ending == Ending::Lost;
         let used =
             intersection(&used.into_iter().collect(), &self.deliveries(KeyRange::ALL, is_open));
+        let denied = |it: &Debt| Debt { ending: Ending::Denied, ..it.clone() };
         for &range in difference(&used, &with_a_loss(engine, &used)).ranges() {
             self.alter(range, Fields::ALL, |it| {
-                let denied = || Debt { ending: Ending::Denied, ..it.clone() };
-                (!it.is_a_route && is_open(it)).then(|| it.is_firm.then(denied))
+                (!it.is_a_route && is_open(it)).then(|| it.is_firm.then(|| denied(it)))
             });
+        }
+        // What is left of the others may never have been delivered, so it is no outage of their steps.
+        for &range in used.ranges() {
+            let is_meant = |it: &Debt| !it.is_a_route && !it.is_firm && it.ending == Ending::Lost;
+            self.alter(range, Fields::ALL, |it| is_meant(it).then(|| Some(denied(it))));
         }
         self.drop_the_pointless(claims);
     }
