@@ -1,6 +1,6 @@
 # The engine says what was delivered
 
-This amends the [reference for sweeps](pages-from-what-is-owed.md#reference). A model tester found 24 wrong pages and silences, and most had one of two causes: sweeps guessed from rules what was delivered, or followed one witness for all findings.
+[A later design](a-header-is-owed-until-it-is-delivered.md) has replaced these rules. This amends the [reference for sweeps](pages-from-what-is-owed.md#reference). A model tester found 24 wrong pages and silences, and most had one of two causes: sweeps guessed from rules what was delivered, or followed one witness for all findings.
 
 ## What is owed
 
