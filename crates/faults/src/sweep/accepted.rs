@@ -1,7 +1,9 @@
 //! Makes excuses of what 0.8.0 and earlier releases had accepted.
 
 use hopcheck_engine::{Site, SiteCauses};
-use hopcheck_model::{Edit, Fault, Header, Match, Name, Network, Op, Position, Scope};
+use hopcheck_model::{
+    Edit, Fault, Header, Match, Name, Network, Op, Port, Position, Scope, Switch,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Debts;
@@ -61,13 +63,26 @@ impl Debts {
 
     pub(super) fn upgrade_acceptances(&mut self, network: &Network) {
         let (provisional, excuses) = (std::mem::take(&mut self.provisional), &mut self.excuses);
-        for Accepted { cause, mut headers, shut } in self.accepted.drain(..) {
+        for Accepted { cause, mut headers, mut shut } in self.accepted.drain(..) {
             // Those held only until their destinations were delivered again.
             let own = provisional
                 .iter()
                 .filter(|it| it.cause == cause && it.headers.matching == headers.matching);
             headers.within = difference(&headers.within, &union(own.map(|it| &it.headers.within)));
             let Some(mut terms) = terms_of(&cause) else { continue };
+            if let Some(switch) =
+                cause.strip_suffix(NO_LIVE_PORT).and_then(|it| network.switch_id(it))
+                && shut.is_empty()
+            {
+                // The shut of an edge port wasn't noted, so it may be any.
+                let Switch { name, ports, .. } = network.switch(switch);
+                shut.extend(
+                    ports
+                        .iter()
+                        .filter(|it| *it.1 == Port::Edge)
+                        .map(|it| (name.clone(), it.0.clone())),
+                );
+            }
             if !shut.is_empty() {
                 // One that took over from the shut's own fault ends with the first of its ports.
                 terms.causes.retain(|it| it.ends_with(NO_LIVE_PORT));

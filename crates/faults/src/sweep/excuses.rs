@@ -189,6 +189,21 @@ pub(super) fn update(all: &mut Vec<Excuse>, carried: &mut Carried) {
     }
 }
 
+/// A wide one takes in the classes of its step that were walked, since apart both would be full of holes.
+pub(super) fn add_audited(all: &mut Vec<Excuse>, mut new: Excuse) {
+    let Terms { made, is_wide, .. } = new.terms;
+    for own in all
+        .iter_mut()
+        .filter(|it| is_wide && it.terms.made == made && it.terms.site == new.terms.site)
+    {
+        new.headers.append(&mut own.headers);
+        new.terms.causes.extend(own.terms.causes.iter().cloned());
+        new.terms.lacks_a_route &= own.terms.lacks_a_route;
+        new.terms.hides_a_mistake |= own.terms.hides_a_mistake;
+    }
+    all.push(new);
+}
+
 /// Leaves one for any terms, with one part for each set of other fields, and none that is empty.
 pub(super) fn tidy(all: &mut Vec<Excuse>) {
     let mut alike = BTreeMap::<Terms, BTreeMap<MatchExcept, Vec<Scope>>>::new();

@@ -330,7 +330,9 @@ impl Replay<'_> {
         }
         let audited = older::audit(turn, after, part, self.wanted);
         let beside = scope_of(audited.excuses.iter().filter(|it| it.terms.hides_a_mistake));
-        self.excuses.current.extend(audited.excuses);
+        for excuse in audited.excuses {
+            excuses::add_audited(&mut self.excuses.current, excuse);
+        }
         let mut left = Vec::new();
         for (site, shared) in audited.shared {
             let own =

@@ -97,6 +97,18 @@ fn so_does_one_that_goes_while_its_prefix_is_down() {
 }
 
 #[test]
+fn so_does_the_route_to_an_edge_port_that_was_shut() {
+    let mut world = Fabric::new().scene().world;
+    world.submit("leaf1", port("h1", false));
+    let stored = accepted("leaf1 has no live port", RACKS[0]);
+    let mut own = Upgraded::new(world, json!({"accepted": [stored]}));
+    own.world.submit("leaf1", vec![unroute(RACKS[0])]);
+    assert_eq!(own.causes(), NONE);
+    own.world.submit("leaf1", port("h1", true));
+    assert_eq!(own.causes(), ["leaf1 has no route"]);
+}
+
+#[test]
 fn one_that_a_mistake_overlaps_pages_until_that_is_mended() {
     for field in ["suspended", "lapsed"] {
         let mut world = Fabric::new().and("leaf3", via(RACKS[0], &["up2"])).scene().world;
