@@ -35,10 +35,15 @@ Three things don't follow from it:
 - *Whatever an excused cause has a part in is meant.* An expected drop in front of a mistake made the mistake's findings meant, and lifting it is `safe`. An older scene caught that. Such an excuse now speaks only for its own site.
 - *Loops that share a switch are one.* Two expected loops through one spine paged. They must share a step.
 - *In bulk, excuse the classes that an audit lists.* A drained leaf has no route for something, always, so it fell into that branch, and its unused addresses paged when they came into use. The judge found it with tiny budgets, at seed 60.
+- *An entry's finding that wasn't meant stays so.* A rack is dead, another leaf is drained, and the rack comes back. Its packets now reach the drained leaf's excused cause, and that paged for good. A step that expects a fault beside a mistake now leaves a lapse which covers such entries.
+- *Walked classes can keep an excuse of their own beside the audit's.* The first class is the default route's, less 20,000 longer routes. Both excuses then had that many holes, and the audit scans its excuses in a row: a second drain took 25 s of CPU.
 
 ## What it costs
 
 An `expect` that joins a cause which already pages excuses nothing. 0.8.0 was silent there once the mistake was mended, for the headers that it followed. Doing that for all needs the findings of three cuts at once, and the engine has two sides.
+
+Past its budget a sweep compares only the ends of its steps. A finding that ended and came back as it was expected then stays silent: 5 of 250 histories with a budget of one class. Paging for those needs a walk at each step, which is what the budget bounds.
+The judge allows that only with tiny budgets.
 
 ## Rows with no fix
 

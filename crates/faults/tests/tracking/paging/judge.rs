@@ -93,13 +93,11 @@ impl Trial {
             scene.world.declare(&intent);
         }
         let rewritten = [VIP, TUNNELLED[0], TUNNELLED[1]];
+        let mut stories =
+            Stories::new(headers.into_iter(), &scene.world.oracle, &rewritten, Some(AGGREGATE));
+        stories.is_starved = mix.is_starved;
         Self {
-            stories: Stories::new(
-                headers.into_iter(),
-                &scene.world.oracle,
-                &rewritten,
-                Some(AGGREGATE),
-            ),
+            stories,
             scene,
             switches: fabric.tables.iter().map(|it| it.0).collect(),
             mix,

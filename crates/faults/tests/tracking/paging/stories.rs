@@ -33,6 +33,8 @@ pub struct Story {
 
 pub struct Stories {
     pub all: BTreeMap<Header, Story>,
+    /// Past its budget a sweep takes a fault that has ended and come back as it was expected for the same one.
+    pub is_starved: bool,
     /// Prefixes whose headers may be rewritten, so that any rule can bear on them.
     rewritten: Vec<Prefix>,
     /// A switch with just this route delivers nothing that is another's.
@@ -59,6 +61,7 @@ impl Stories {
             rewritten: rewritten.iter().map(|it| it.parse().unwrap()).collect(),
             bridge: bridge.map(|it| it.parse().unwrap()),
             undos: Vec::new(),
+            is_starved: false,
         };
         own.follow(oracle, &Step::default(), &Step::default());
         own
@@ -101,6 +104,9 @@ impl Stories {
             }
             if is_taken_back && !is_delivered {
                 story.owed = Due::Either.max(story.owed);
+            }
+            if !self.is_starved && story.findings.values().all(|&it| it == Due::No) {
+                story.hidden.clear();
             }
             story.lacks_a_route = ends.iter().any(|it| it.1 == End::NoRoute);
         }
@@ -184,7 +190,6 @@ impl Story {
             self.findings.insert(finding, due);
         }
         self.hidden.extend(old.iter().filter(|it| *it.1 < Due::Yes).map(|it| it.0.clone()));
-        self.hidden.retain(|_| self.findings.values().any(|&due| due > Due::No));
 
         let was_delivered = std::mem::replace(&mut self.is_delivered, is_delivered);
         let mut losses =
