@@ -132,7 +132,6 @@ impl Ender<'_> {
         for &part in self.news(range).ranges() {
             self.account.pay(part, fields);
             debt.into_iter().for_each(|it| self.charge(part, fields, it));
-            self.note_retired(part);
         }
     }
 
@@ -183,6 +182,11 @@ impl Ender<'_> {
         for (ending, &Piece { range, fields, prefix }) in
             all.flat_map(|(it, own)| own.iter().map(move |own| (it, own)))
         {
+            // A switch on the way may have ended only its own share.
+            let homes = self.moves.routes.iter().filter(|it| it.was_at_home());
+            homes
+                .filter_map(|it| it.range.intersection(&range))
+                .for_each(|it| self.note_retired(it));
             let names = self.names(range, prefix);
             for (range, &names) in
                 outside(range, except).into_iter().flat_map(|it| names.within(it))
@@ -270,6 +274,7 @@ impl Ender<'_> {
 
     fn give_up(&mut self, switch: &Name, range: KeyRange, fields: Fields, debt: &Debt) {
         self.end(range, fields, Some(debt));
+        self.note_retired(range);
         for part in self.expected.whole.within(range).filter(|_| !self.occasion.is_a_retraction) {
             self.account.given_up.entry(switch.clone()).or_default().insert(part, ());
         }

@@ -126,7 +126,8 @@ fn a_loss_that_a_deny_came_to_hide_goes_on_counting_until_it_is_mended() {
 fn one_that_its_own_filter_discards_is_owed_once_it_is_withdrawn() {
     for is_exact in [false, true] {
         let discard = filter("f", json!({"dst": RACKS[0]}), "discard".into());
-        let world = Fabric::new().and("leaf1", discard).scene().world;
+        let mut world = Fabric::new().scene().world;
+        world.submit("leaf1", vec![discard]);
         let mut own = Upgraded::new(world, json!({}), is_exact);
         own.pages();
         withdraw(&mut own.world);

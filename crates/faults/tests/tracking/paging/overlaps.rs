@@ -99,7 +99,7 @@ fn a_loss_on_the_way_goes_on_paging_when_its_destination_comes_to_deny_it() {
     scene.lead("tor1", HOSTS[0], &["up1"]);
     assert_eq!(scene.settle(), 0);
     scene.world.submit("tor1", vec![route(HOSTS[0], "discard".into())]);
-    assert_eq!(scene.settle(), 0, "it was denied before it was lost");
+    assert_eq!(scene.settle(), 1, "a deny retires nothing");
 }
 
 #[test]

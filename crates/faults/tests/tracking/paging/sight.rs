@@ -133,8 +133,7 @@ fn a_port_that_only_counts_as_up_ends_no_page() {
 }
 
 #[test]
-#[should_panic(expected = "10.1.0.0/16: {}")]
-fn known_issue_a_null_route_in_place_of_a_summary_that_was_never_modelled_pages() {
+fn a_null_route_in_place_of_a_summary_that_was_never_modelled_pages() {
     let (dst, route) = (super::fabric::AGGREGATE, super::world::route);
     let rule = unmodelled(json!({"match": {"dst": dst}, "stage": "route", "priority": 16}));
     Fabric::new().with("leaf1", route(dst, "deliver".into())).and("leaf1", rule).play(|play| {
