@@ -209,7 +209,7 @@ impl Auditor<'_> {
 
     /// Adds the lost routes, which are what an operator knows, and can waive. Those that are excused,
     /// or have none of the faults that are `alike` it, are left out.
-    fn name_what_is_owed(&self, found: &mut Found, owed: &[&Owed], alike: &[Fault]) {
+    fn name_what_is_owed(&mut self, found: &mut Found, owed: &[&Owed], alike: &[Fault]) {
         let Found { fault, is_lost_everywhere, .. } = found;
         let own = Key::of(&self.header_of(fault));
         let excuses = self.agenda.waivers.iter().filter(|it| it.kind == fault.witness.kind);
@@ -221,10 +221,16 @@ impl Auditor<'_> {
         let unnamed =
             if is_cut_short && *is_lost_everywhere { Scope::everything() } else { broken };
         let unnamed = difference(&unnamed, &named.map(in_vrf).collect());
+        // A prefix that is listed less its longer routes says nothing of those.
+        let looping = (fault.witness.kind == Kind::Loop).then(|| {
+            let all = union(&Vec::from_iter(owed.iter().map(|it| it.scope())));
+            self.engine.classes_of(&all, alike.iter().map(|it| &*it.cause))
+        });
         let parts = owed.iter().flat_map(|it| &it.parts).filter(|part| {
             let whole = Match::route(part.vrf, part.dst);
             // A list names no VRFs.
             unnamed.touches(own.vrf, part.dst)
+                && looping.as_ref().is_none_or(|it| it.touches(part.vrf, part.dst))
                 && !excuses.clone().any(|it| it.matching.covers(&whole))
         });
         let mut names = BTreeSet::from_iter(parts.map(|it| it.names.lost));
