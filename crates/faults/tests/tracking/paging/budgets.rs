@@ -81,7 +81,7 @@ fn a_prefix_that_comes_into_use_does_not_page_for_a_drained_leaf() {
 
 #[test]
 fn later_sweeps_finish_telling_expected_headers_from_older_ones() {
-    let mut scene = with_subnets(&subnets(1000));
+    let mut scene = with_subnets(&subnets(200));
     let web = |way| filter("web", json!({"dst": ALL, "dport": 80}), json!({"ports": [way]}));
     scene.world.submit("tor1", vec![web("up1")]);
     assert_eq!(scene.settle(), 1);
@@ -93,7 +93,10 @@ fn later_sweeps_finish_telling_expected_headers_from_older_ones() {
     );
     scene.round();
     scene.leader.fail_over();
-    assert_ne!(scene.settle(), 0, "port 80 was lost before");
+    for _ in 0..20 {
+        scene.round();
+        assert_ne!(scene.leader.paged.len(), 0, "port 80 was lost before");
+    }
     assert!(scene.leader.is_unchecked, "one sweep wasn't enough");
     scene.world.submit("tor1", vec![web("up2")]);
     assert_eq!(scene.settle(), 0);

@@ -83,7 +83,8 @@ impl Scene {
         let last = ledger.head().position;
         while ledger.oldest() <= last {
             self.leader.follow(&ledger, &self.world.waivers, self.now_ms);
-            self.world.log(self.leader.pages.debts().hold());
+            // As on a full disk, there is room only for the steps that no sweep has read.
+            self.world.log(Ledger::hold_for_sweeps(self.leader.pages.debts().swept()));
             for _ in 0..10 {
                 self.world.submit("spine2", vec![route("192.0.2.0/24", "deny".into())]);
             }
