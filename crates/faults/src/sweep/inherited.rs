@@ -227,17 +227,27 @@ impl Debts {
     /// By root cause, the destinations for which it is expected.
     pub(crate) fn excused(&self) -> BTreeMap<String, Scope> {
         let mut all = BTreeMap::<String, Scope>::new();
-        for it in &self.accepted {
-            let own = all.entry(it.cause.clone()).or_default();
-            *own = union([&*own, &it.headers.within]);
+        let excuses =
+            self.excuses.lapses.iter().flat_map(|it| &it.excuses).chain(&self.excuses.current);
+        let excuses = excuses.flat_map(|it| it.terms.names().map(|cause| (cause, it.scope())));
+        for (cause, scope) in
+            self.accepted.iter().map(|it| (&*it.cause, it.headers.within.clone())).chain(excuses)
+        {
+            let own = all.entry(cause.into()).or_default();
+            *own = union([&*own, &scope]);
         }
         all
     }
 
     /// Cuts what the steps through a position expected down to the destinations that are `left` of a root cause's.
     pub(crate) fn end_excuses(&mut self, through: Position, left: impl Fn(&str, &Scope) -> Scope) {
-        for it in self.accepted.iter_mut().filter(|_| self.swept <= through) {
+        for it in &mut self.accepted {
             it.headers.within = left(&it.cause, &it.headers.within);
+        }
+        for it in self.excuses.lists().flatten().filter(|it| it.terms.made <= through) {
+            for own in &mut it.headers {
+                it.terms.names().for_each(|cause| own.within = left(cause, &own.within));
+            }
         }
     }
 }

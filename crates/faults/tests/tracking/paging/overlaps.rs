@@ -99,7 +99,7 @@ fn a_loss_on_the_way_goes_on_paging_when_its_destination_comes_to_deny_it() {
     scene.lead("tor1", HOSTS[0], &["up1"]);
     assert_eq!(scene.settle(), 0);
     scene.world.submit("tor1", vec![route(HOSTS[0], "discard".into())]);
-    assert_eq!(scene.settle(), 0, "it was denied before it was lost");
+    assert_eq!(scene.settle(), 1, "a deny retires nothing");
 }
 
 #[test]
@@ -117,6 +117,8 @@ fn an_expected_loop_is_silent_once_an_unexpected_one_that_overlapped_it_is_mende
             assert_eq!(scene.settle(), 1);
             scene.leader.fail_over();
             scene.lead(mended, HOSTS[0], &["t2"]);
+            // An `expect` that joins a loop which pages excuses nothing.
+            let pages = pages.max(usize::from(order[0] == "spine2"));
             assert_eq!(scene.settle(), pages, "{order:?}, and then {mended} is mended");
         }
     }
