@@ -218,7 +218,7 @@ impl BlindSpots {
     fn mend(&mut self, change: &Change, now_us: u64) -> bool {
         let Some(missing) = self.missing.get_mut(&change.switch) else { return false };
         let before = missing.clone();
-        missing.mend_restore(change, self.restored_us);
+        missing.mend_restore(change, self.restored_us, now_us);
         let is_resent = missing.mend(change, now_us);
         if *missing != before {
             if change.may_skip() || is_resent && before.debts.iter().any(|it| !it.is_gap) {
@@ -325,7 +325,7 @@ impl BlindSpots {
             left.is_restored |= is_restored(switch);
             left.note_seqs_taken(changes, asked.wall_us);
             for change in changes {
-                left.mend_restore(change, self.restored_us);
+                left.mend_restore(change, self.restored_us, asked.wall_us);
                 left.mend(change, asked.wall_us);
             }
             left.is_nothing()

@@ -124,7 +124,7 @@ impl Spot {
                 "its report with seq {seq} clashed with another, or came ahead of one that did; it \
                  needs those ops under a new seq, or a resync"
             ),
-            (BlindCause::Restored, _) => "the log was restored; it needs a resync".into(),
+            (BlindCause::Restored, _) => "the log was restored; it needs a resync with a later time_us".into(),
             (BlindCause::Stale, _) => "it is stale".into(),
             (BlindCause::NoAgent, _) => {
                 "it has never had an agent; start one, or run `hopcheck switch agentless`".into()

@@ -113,3 +113,16 @@ fn only_a_resync_that_is_dated_after_the_restore_ends_the_blind_spot() {
         }
     }
 }
+
+#[test]
+fn the_present_time_counts_though_the_nodes_clocks_have_been_set_back_since() {
+    let (mut world, _) = start(1, &THREE, Some(2));
+    world.restore();
+    world.ticks(100);
+    world.replace_leader_by_a_slow_one(std::time::Duration::from_secs(3600));
+    let time_us = Some(world.leader.now_us() as i64);
+    world.submit(hopcheck_model::Change { time_us, ..crate::gate_blind::resync(1) });
+    world.verdict(world.sent.len() - 1);
+    let spots = world.leader.status().blind_spots;
+    assert!(!spots.iter().any(|it| &*it.switch == "s1" && it.cause == BlindCause::Restored));
+}

@@ -119,9 +119,10 @@ impl Missing {
     }
 
     /// The same for what a restore lost. Only its date shows that a resync wasn't read before that.
-    pub fn mend_restore(&mut self, change: &Change, restored_us: u64) {
+    pub fn mend_restore(&mut self, change: &Change, restored_us: u64, now_us: u64) {
         let restored_us = if restored_us > 0 { restored_us } else { self.since_us };
-        let earliest_us = restored_us.saturating_sub(OLD_RESYNC_US) as i64;
+        // The nodes' clocks may have been set back since.
+        let earliest_us = restored_us.min(now_us).saturating_sub(OLD_RESYNC_US) as i64;
         self.is_restored &= !(change.may_skip() && change.time_us >= Some(earliest_us));
     }
 
