@@ -117,6 +117,7 @@ fn only_a_resync_that_is_dated_after_the_restore_ends_the_blind_spot() {
 #[test]
 fn the_present_time_counts_though_the_nodes_clocks_have_been_set_back_since() {
     let (mut world, _) = start(1, &THREE, Some(2));
+    world.stop_for(std::time::Duration::from_secs(7200));
     world.restore();
     world.ticks(100);
     world.replace_leader_by_a_slow_one(std::time::Duration::from_secs(3600));
