@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use hopcheck_model::{Action, Family, Hook, Match, Name, Prefix, Stage, Unmodelled};
+use hopcheck_model::{Action, DEAD, Family, Hook, Match, Name, Prefix, Stage, Unmodelled};
 
 use crate::forwarding::ForwardingEntries;
 use crate::policy::{Case, Policy};
@@ -13,7 +13,6 @@ pub const DEFAULT_VRF: Name = Name::new_static("default");
 /// Where the default VRF's own addresses are.
 pub const LOCAL_TABLE: RoutingTable = RoutingTable::Other(Name::new_static("local"));
 pub use hopcheck_model::TO;
-const DEAD: &str = " (dead)";
 
 /// One end of a cable or a link.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +41,8 @@ pub struct Device {
     pub(crate) route_rules: BTreeMap<Family, Vec<RouteRule>>,
     /// Shared, since the agent copies a device for each event.
     pub(crate) policy: Arc<Policy>,
+    /// The objects of its nftables and iptables, if a rule depends on connection tracking.
+    pub(crate) stateful_rules: Option<Arc<Vec<serde_json::Value>>>,
     /// Those that belong to no route or policy. They name no VRF.
     pub unmodelled: Vec<Unmodelled>,
     /// The same, each for one port. They don't count if it turns out to be for management.
@@ -52,14 +53,17 @@ pub struct Device {
     pub(crate) static_choices: BTreeSet<(Name, Family)>,
     /// The prefixes for which its RIB or configuration holds a further route in reserve.
     pub(crate) floating: BTreeSet<(RoutingTable, Prefix)>,
-    /// For each gateway that is found by a further lookup, a prefix that holds a family's routes by it.
-    pub(crate) recursive_gateways: BTreeMap<(RoutingTable, IpAddr, Family), Prefix>,
+    /// For each gateway that is found by a further lookup in a table, a prefix that holds a table's and a
+    /// family's routes by it.
+    pub(crate) recursive_gateways: BTreeMap<(RoutingTable, IpAddr, RoutingTable, Family), Prefix>,
     /// The OpenFlow flows that its routes were made from.
     pub(crate) routing_flows: BTreeSet<Name>,
     /// Its routes are those of the Linux kernel.
     pub(crate) is_linux: bool,
     /// A routing daemon or a next-hop object keeps some of those right when a link fails.
     pub(crate) has_mended_routes: bool,
+    /// The prefixes that have a route which neither keeps.
+    pub(crate) static_prefixes: BTreeSet<Prefix>,
     /// For each port with an IPv4 gateway, how many such next hops a routing daemon has there. With any, it talks to that.
     pub(crate) daemon_hops: BTreeMap<Name, usize>,
     pub neighbours: Vec<Neighbour>,
@@ -72,7 +76,8 @@ pub struct Device {
     pub vrfs_fall_through: BTreeSet<Family>,
     /// Whether the dumps list its interfaces, beyond naming some in routes.
     pub lists_interfaces: bool,
-    /// Its IPv4 addresses that have lost their `local` routes, and for which it so answers no ARP.
+    /// The addresses that it lists and doesn't answer for: they have lost their `local` routes, or have yet
+    /// to pass IPv6's check for duplicates.
     pub unanswered: BTreeSet<IpAddr>,
     /// The names of the files that it was imported from.
     pub(crate) dumps: BTreeSet<String>,
@@ -84,6 +89,8 @@ pub struct Device {
 pub struct Interface {
     pub kind: InterfaceKind,
     pub is_down: bool,
+    /// It is known to be down by its own configuration, and not just for want of a carrier.
+    pub is_shut: bool,
     /// `None` is the default VRF.
     pub vrf: Option<Name>,
     /// For a subinterface, the interface that carries it.
@@ -111,6 +118,8 @@ pub struct Interface {
     pub does_not_forward: BTreeSet<Family>,
     /// For each neighbour whose link-layer address doesn't come from its own answers.
     pub resolutions: BTreeMap<IpAddr, Resolution>,
+    /// The link-layer addresses that it now uses for the other neighbours.
+    pub learnt: Arc<BTreeMap<IpAddr, Vec<u8>>>,
     /// It has the flag `NOARP`, so the kernel gives each neighbour an entry with the interface's own address.
     pub asks_nobody: bool,
     pub takes_no_ipv6: bool,
@@ -122,6 +131,8 @@ pub struct Interface {
     pub arp: Arp,
     /// It answers ARP only if the route back to the asker leaves by it.
     pub has_arp_filter: bool,
+    /// With `arp_ignore` at 3.
+    pub ignores_arp_for_host_scope: bool,
     /// With `arp_announce`. Otherwise it asks for the next hop of the device's own packet from that packet's source.
     pub asks_from_its_own: bool,
     /// IPv6's neighbour discovery may not get in or out.
@@ -513,13 +524,15 @@ impl Device {
     }
 
     /// `target` is asked for each address that is up, with its interface and the table of its route.
+    /// Linux keeps the IPv4 addresses of an interface that is down.
     pub fn route_own_addresses(
         &mut self,
         mut target: impl FnMut(&Name, &RoutingTable, &Address) -> Option<RouteTarget>,
     ) {
-        for (name, interface) in self.interfaces.iter().filter(|(_, it)| !it.is_down) {
+        for (name, interface) in &self.interfaces {
             let vrf = interface.vrf.clone().filter(|it| *it != DEFAULT_VRF);
-            for address in &interface.addresses {
+            let is_up = |it: &&Address| !interface.is_down || self.is_linux && it.ip.is_ipv4();
+            for address in interface.addresses.iter().filter(is_up) {
                 let (table, dst) =
                     (vrf.clone().map_or(LOCAL_TABLE, RoutingTable::Vrf), host(address.ip));
                 let Some(target) = target(name, &table, address) else { continue };

@@ -11,7 +11,7 @@ use crate::device::{
 };
 use crate::device::{LOCAL_TABLE, dead_port, host, is_host};
 use crate::policy::ranges;
-use crate::special_addresses::needs_arp;
+use crate::special_addresses::{is_forwarded, needs_arp};
 
 /// That of a VRF's last resort, which only stops the lookup from going on to the main table.
 const UNREACHABLE_DEFAULT_METRIC: i64 = 4_278_198_272;
@@ -93,6 +93,7 @@ impl IpRoute {
 pub fn add_route(device: &mut Device, links: &IpLinks, route: &IpRoute) {
     device.static_choices.extend(route.static_choice());
     device.has_mended_routes |= route.is_mended();
+    device.static_prefixes.extend((!route.is_mended()).then_some(route.dst));
     let in_reserve = route.ports_in_reserve().filter(|it| !device.is_up(it));
     device.watched_ports.extend(Vec::from_iter(in_reserve.cloned()));
     let asked = route.hops.iter().filter(|it| it.gateway.is_some() && needs_arp(it.gateway));
@@ -140,8 +141,13 @@ pub(super) fn add_own_addresses(device: &mut Device, links: &IpLinks) {
     });
     let (mut mute, mut unanswered, mut answered) =
         <(BTreeSet<_>, BTreeSet<_>, BTreeSet<_>)>::default();
+    let down = device.interfaces.iter().filter(|it| it.1.is_down);
+    let down = BTreeSet::from_iter(down.map(|it| it.0.clone()));
     device.route_own_addresses(|interface, table, address| {
         let dst = host(address.ip);
+        if down.contains(interface) {
+            return (!is_listed.contains(&Some(dst.family()))).then_some(RouteTarget::Deliver);
+        }
         let is_deleted = is_listed.contains(&Some(dst.family()))
             && !local.contains(&(table.clone(), dst))
             && !links.is_tentative(interface, address.ip);
@@ -196,11 +202,13 @@ fn target(device: &Device, route: &IpRoute) -> Option<RouteTarget> {
         "broadcast" if device.lists_interfaces && !ends_a_subnet(device, route) => {
             RouteTarget::unmodelled("it makes a broadcast address of one that a host may have")
         }
-        "broadcast" | "multicast" | "unspec" => return None,
+        "broadcast" => return None,
+        "multicast" if !is_forwarded(route.dst) => return None,
         // Old kernels list an entry like this in each IPv6 table.
-        "unreachable" if matches!(route.metric, 0xffff_ffff | -1) => return None,
+        "unreachable" | "unspec" if matches!(route.metric, 0xffff_ffff | -1) => return None,
         "unreachable" if route.metric == UNREACHABLE_DEFAULT_METRIC => RouteTarget::Missing,
-        "local" | "anycast" => RouteTarget::Deliver,
+        "local" => RouteTarget::Deliver,
+        "anycast" if route.dst.family() == Family::V6 => RouteTarget::Deliver,
         "blackhole" | "unreachable" => RouteTarget::Discard,
         "prohibit" => RouteTarget::Deny,
         "throw" => RouteTarget::Throw,

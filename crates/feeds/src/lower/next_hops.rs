@@ -10,6 +10,7 @@ use hopcheck_model::{
 use super::bridges::DamagedBridges;
 use super::directory::FarEnd;
 use super::fib::{Exits, FibEntry, RouteEffect};
+use super::gateways::NoNeighbours;
 use super::{LinkPeer, Surroundings};
 use crate::device::{
     Arp, DEFAULT_VRF, Device, DeviceRoute, Interface, InterfaceKind, NextHop, Resolution,
@@ -31,6 +32,7 @@ pub(super) struct NextHops<'a> {
     /// The ports that stand for neighbours on a shared segment, each after its interface.
     parts: BTreeSet<(&'a Name, &'a Name)>,
     damaged_bridges: DamagedBridges<'a>,
+    no_neighbours: NoNeighbours,
 }
 
 pub(super) fn has_data_ports(device: &Device, vrf: &Name) -> bool {
@@ -59,11 +61,11 @@ impl LinkPeer {
     /// Whether its settings may keep it from answering this interface for an address that it has.
     fn may_ignore(&self, asker: &Interface, address: IpAddr) -> bool {
         let is_near = || asker.addresses.iter().any(|it| it.subnet.covers(host(address)));
-        address.is_ipv4()
-            && address != UNNUMBERED
-            && (self.unanswered.contains(&address)
-                || self.arp >= Arp::ForItsOwn && !self.addresses.contains(&address)
-                || self.arp >= Arp::ByRouteBack && !is_near())
+        self.unanswered.contains(&address)
+            || address.is_ipv4()
+                && address != UNNUMBERED
+                && (self.arp >= Arp::ForItsOwn && !self.addresses.contains(&address)
+                    || self.arp >= Arp::ByRouteBack && !is_near())
     }
 
     /// True too if its dumps may have left out the addresses of that sort.
@@ -89,7 +91,8 @@ impl<'a> NextHops<'a> {
         let parts =
             device.interfaces.iter().filter_map(|(name, it)| Some((it.part_of.as_ref()?, name)));
         let damaged_bridges = DamagedBridges::of(device);
-        NextHops { device, around, vrf, has_data_ports, parts: parts.collect(), damaged_bridges }
+        let (parts, no_neighbours) = (parts.collect(), NoNeighbours::of(device, vrf));
+        NextHops { device, around, vrf, has_data_ports, parts, damaged_bridges, no_neighbours }
     }
 
     pub fn entry(&self, route: &DeviceRoute) -> FibEntry {
@@ -167,7 +170,11 @@ impl<'a> NextHops<'a> {
             let entry = FibEntry { effect, exits: Exits::By([interface.clone()].into()) };
             let covered =
                 peer.addresses.iter().map(|&it| host(it)).filter(|&it| route.dst.covers(it));
-            all.extend(covered.map(|dst| (dst, entry.clone())));
+            // Only Linux takes the addresses of a port that is down for its own, and only IPv4's.
+            let is_taken = |dst: &Prefix| {
+                self.device.is_up(interface) || self.device.is_linux && dst.family() == Family::V4
+            };
+            all.extend(covered.filter(is_taken).map(|dst| (dst, entry.clone())));
         }
         all
     }
@@ -243,11 +250,12 @@ impl<'a> NextHops<'a> {
         let subnets = own.map_or(&[][..], |it| &it.addresses);
         let is_its_subnet = subnets.iter().any(|it| it.subnet.covers(dst))
             || self.device.addresses().next().is_none();
+        let is_down = own.is_some_and(|it| it.is_down);
         match is_its_subnet {
             // Sent over a link, a subnet's unused addresses would bounce between its two ends.
-            true if has_spare_addresses(dst) && !own.is_some_and(|it| it.is_down) => {
-                Ok(Action::Deliver)
-            }
+            true if has_spare_addresses(dst) && !is_down => Ok(Action::Deliver),
+            // Nor may they cross it once it is opened by hand, since the far end then lacks the subnet.
+            true if is_down && !self.device.is_openflow => Ok(Action::Ports(PortSet::default())),
             false if !peer.may_be(dst) => Err(lacks_gateway(port)),
             _ => self.forward([port.clone()]),
         }
@@ -366,10 +374,20 @@ impl<'a> NextHops<'a> {
                     "its gateway, {gateway}, has a static entry that may be wrong"
                 ));
             }
-            None if link.zip(live).is_some_and(|(it, own)| it.1.may_ignore(own, gateway)) => {
+            None if let Some(mac) = live.and_then(|it| it.learnt.get(&gateway))
+                && self.around.is_misled(interface, gateway, mac) =>
+            {
                 return Err(format!(
-                    "the neighbour on {interface} may not answer ARP for {gateway}"
+                    "its gateway, {gateway}, has an entry with another's MAC address"
                 ));
+            }
+            None if live.is_some() && self.is_disputed(interface, gateway, link.map(|it| it.0)) => {
+                return Err(format!(
+                    "the dumps disagree on who answers for its gateway, {gateway}"
+                ));
+            }
+            None if link.zip(live).is_some_and(|(it, own)| it.1.may_ignore(own, gateway)) => {
+                return Err(format!("the neighbour on {interface} may not answer for {gateway}"));
             }
             _ => {}
         }
@@ -398,6 +416,14 @@ impl<'a> NextHops<'a> {
         } else {
             Err(format!("its next hop on {interface} is in the network, but no link leads there"))
         }
+    }
+
+    /// `link` is the port that leads to the switch which has the gateway's address.
+    fn is_disputed(&self, interface: &Name, gateway: IpAddr, link: Option<&Name>) -> bool {
+        let answerers = || self.around.directory.answerers();
+        self.no_neighbours.has(gateway)
+            || link != Some(interface) && answerers().elsewhere.contains(&gateway)
+            || link.is_none() && answerers().unusable.contains(&gateway)
     }
 
     /// A packet takes the VRF of the interface that it arrives on, so the sender changes it.
