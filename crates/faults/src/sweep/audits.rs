@@ -9,18 +9,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_engine::{Engine, Excuses, MatchExcept};
+use hopcheck_engine::{Engine, Excuses, MatchExcept, Site};
 use hopcheck_model::{
     End, Expect, Fault, Header, Key, KeyRange, Kind, Match, Moment, Name, Scope, Violation,
 };
 
-use super::accepted::Accepted;
 use super::claims::Claims;
+use super::excuses::{BySite, Excuse};
 use super::headers::Headers;
 use super::hidden::route_over;
 use super::owed::{Demand, Owed, Part, step_of};
 use super::ranges::{destinations, difference, intersection, union};
-use super::{Found, LOST, Origin, stand_in};
+use super::{Found, Origin, lost_by, stand_in};
 use crate::alerts::SHOWN_ADDRESSES;
 use crate::probes::listed_prefixes;
 
@@ -41,14 +41,14 @@ pub(super) struct Agenda<'a> {
     pub scope: &'a Scope,
     pub claims: &'a Claims,
     pub owed: &'a [Owed],
-    /// Headers that did work, and that their own switch now denies.
+    /// Headers that did work, and whose losses are listed by root cause all the same.
     pub fenced: &'a [Headers],
     pub gains: &'a [Gain],
     /// What each harmful step moved, oldest first.
     pub harmed: &'a [Scope],
     pub watches: &'a [Scope],
     pub waivers: &'a [Expect],
-    pub accepted: &'a [Accepted],
+    pub excuses: &'a [Excuse],
     /// What only seems to be delivered, by an unmodelled summary.
     pub unwanted: &'a [Part],
 }
@@ -63,16 +63,16 @@ pub(super) struct Findings {
     pub watched: Vec<Vec<Fault>>,
     pub grown: Vec<Fault>,
     pub too_complex: BTreeSet<String>,
-    /// The indices of the debts whose packets are all delivered or denied, after all.
+    /// The indices of the routes that are owed, and that no packet lacks after all.
     pub harmless: BTreeSet<usize>,
-    /// The root causes that count for some header, excused or not.
-    pub counted: BTreeSet<String>,
+    /// The sites of the root causes that count for some header, excused or not.
+    pub counted: BTreeSet<Site>,
 }
 
 struct Auditor<'a> {
     engine: &'a mut Engine,
     agenda: &'a Agenda<'a>,
-    by_cause: BTreeMap<&'a str, Vec<&'a Headers>>,
+    excuses: BySite<'a>,
     findings: Findings,
 }
 
@@ -85,18 +85,15 @@ struct Listing {
 }
 
 pub(super) fn audit(engine: &mut Engine, agenda: &Agenda) -> Findings {
-    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
-    for Accepted { cause, headers, .. } in agenda.accepted {
-        by_cause.entry(cause.as_str()).or_default().push(headers);
-    }
-    Auditor { engine, agenda, by_cause, findings: Findings::default() }.run()
+    Auditor { engine, agenda, excuses: BySite::new(agenda.excuses), findings: Findings::default() }
+        .run()
 }
 
 impl Auditor<'_> {
     fn run(mut self) -> Findings {
         let Agenda { scope, claims, owed, .. } = *self.agenda;
         let (mut deliveries, mut routes) = (BTreeMap::<_, Vec<usize>>::new(), Vec::new());
-        for (index, it) in owed.iter().enumerate().filter(|it| it.1.retired_by.is_empty()) {
+        for (index, it) in owed.iter().enumerate().filter(|it| it.1.is_due()) {
             match it.demand {
                 Demand::Delivery(_) => {
                     deliveries.entry(step_of(&it.since)).or_default().push(index)
@@ -113,7 +110,8 @@ impl Auditor<'_> {
         let plain =
             Vec::from_iter(deliveries.values().map(|it| self.list(&scope_of(it)).unexcused));
         let fragile = Headers::new(Match::ANY, claims.fragile.clone());
-        let wanted = deliveries.values().flatten().flat_map(|&it| matches_of(&owed[it]));
+        let wanted =
+            deliveries.values().flatten().flat_map(|&it| owed[it].headers().matches_in(scope));
         let wanted = wanted.chain(fragile.matches_in(scope)).chain(claims.fragile_matches.clone());
         let wanted = Vec::from_iter(wanted);
         if !wanted.is_empty() {
@@ -121,16 +119,11 @@ impl Auditor<'_> {
         }
         for (debts, plain) in deliveries.values().zip(plain) {
             let listing = self.list(&scope_of(debts));
-            let is_harmful = |it: &Fault| matches!(it.witness.kind, Kind::BlackHole | Kind::Loop);
-            if listing.is_complete && !listing.all.iter().any(is_harmful) {
-                self.findings.harmless.extend(debts);
-            }
             self.report(debts, &plain, listing.unexcused);
         }
         self.list_fragile(&rest, &mut causes);
         self.list_growth(&rest, &causes);
-        let found =
-            causes.into_iter().map(|fault| Found { fault, origin: Origin::Cause, is_mild: false });
+        let found = causes.into_iter().map(|fault| Found::new(fault, Origin::Cause));
         self.findings.found.extend(found);
         self.list_gains(&rest);
         self.findings.watched =
@@ -149,8 +142,7 @@ impl Auditor<'_> {
         let (all, mut too_complex) = (audit.faults, audit.too_complex);
         let mut excuses = Excuses { common: self.agenda.waivers.to_vec(), ..Excuses::default() };
         for fault in &all {
-            let accepted = self.by_cause.get(fault.cause.as_str()).into_iter().flatten();
-            let accepted = accepted.flat_map(|it| it.matches_in(&part));
+            let accepted = self.excuses.covering(fault).flat_map(|it| it.matches_in(&part));
             let unwanted = self.unwanted_at(fault).map(MatchExcept::from);
             excuses.insert(&fault.cause, accepted.chain(unwanted));
         }
@@ -176,7 +168,7 @@ impl Auditor<'_> {
         self.findings.waived.extend(waived);
         let is_complete = too_complex.is_empty();
         self.findings.too_complex.extend(too_complex);
-        self.findings.counted.extend(excuses.own.into_keys());
+        self.findings.counted.extend(all.iter().map(Site::of));
         self.findings.standing.extend(unexcused.iter().cloned());
         Listing { unexcused, all, is_complete }
     }
@@ -203,19 +195,22 @@ impl Auditor<'_> {
             let nearness = |it: &&Fault| (is_plain(it), last_switch(it) == switch);
             let mut fault = alike.iter().rev().max_by_key(nearness).expect("it has one").clone();
             let is_diverted = self.agenda.claims.diverted.holds(Key::of(&self.header_of(&fault)));
-            if !is_plain(&fault) && !is_diverted {
-                fault.cause = format!("{} {LOST}", switch.map_or("the network", Name::as_str));
+            let is_lost_everywhere = !is_plain(&fault) && !is_diverted;
+            if is_lost_everywhere {
+                fault.cause = lost_by(switch);
                 (fault.witness.addresses, fault.prefixes) = Default::default();
             }
-            self.name_what_is_owed(&mut fault, &owed, alike);
-            let origin = Origin::Owed(since.clone());
-            self.findings.found.push(Found { fault, origin, is_mild: false });
+            let mut found =
+                Found { is_lost_everywhere, ..Found::new(fault, Origin::Owed(since.clone())) };
+            self.name_what_is_owed(&mut found, &owed, alike);
+            self.findings.found.push(found);
         }
     }
 
     /// Adds the lost routes, which are what an operator knows, and can waive. Those that are excused,
     /// or have none of the faults that are `alike` it, are left out.
-    fn name_what_is_owed(&self, fault: &mut Fault, owed: &[&Owed], alike: &[Fault]) {
+    fn name_what_is_owed(&mut self, found: &mut Found, owed: &[&Owed], alike: &[Fault]) {
+        let Found { fault, is_lost_everywhere, .. } = found;
         let own = Key::of(&self.header_of(fault));
         let excuses = self.agenda.waivers.iter().filter(|it| it.kind == fault.witness.kind);
         let in_vrf = |dst| KeyRange::of(own.vrf, dst);
@@ -224,12 +219,18 @@ impl Auditor<'_> {
         let named = fault.witness.addresses.iter().filter_map(|it| it.parse().ok());
         let is_cut_short = alike.iter().any(|it| it.prefixes.is_some());
         let unnamed =
-            if is_cut_short && fault.cause.ends_with(LOST) { Scope::everything() } else { broken };
+            if is_cut_short && *is_lost_everywhere { Scope::everything() } else { broken };
         let unnamed = difference(&unnamed, &named.map(in_vrf).collect());
+        // A prefix that is listed less its longer routes says nothing of those.
+        let looping = (fault.witness.kind == Kind::Loop).then(|| {
+            let all = union(&Vec::from_iter(owed.iter().map(|it| it.scope())));
+            self.engine.classes_of(&all, alike.iter().map(|it| &*it.cause))
+        });
         let parts = owed.iter().flat_map(|it| &it.parts).filter(|part| {
             let whole = Match::route(part.vrf, part.dst);
-            part.vrf == own.vrf
-                && unnamed.touches(part.vrf, part.dst)
+            // A list names no VRFs.
+            unnamed.touches(own.vrf, part.dst)
+                && looping.as_ref().is_none_or(|it| it.touches(part.vrf, part.dst))
                 && !excuses.clone().any(|it| it.matching.covers(&whole))
         });
         let mut names = BTreeSet::from_iter(parts.map(|it| it.names.lost));
@@ -259,7 +260,7 @@ impl Auditor<'_> {
             shown.extend(fault.witness.addresses.iter().map(|it| (vrf.clone(), it.clone())));
             if shown.len() > known {
                 let is_mild = !self.agenda.fenced.iter().any(|it| it.hold(&self.header_of(&fault)));
-                self.findings.found.push(Found { fault, origin: Origin::Cause, is_mild });
+                self.findings.found.push(Found { is_mild, ..Found::new(fault, Origin::Cause) });
             }
         }
     }
@@ -291,7 +292,7 @@ impl Auditor<'_> {
             left = difference(&left, &scope);
             for fault in self.list(&scope).unexcused {
                 let origin = Origin::Gained(since.clone(), scope.clone());
-                self.findings.found.push(Found { fault, origin, is_mild: false });
+                self.findings.found.push(Found::new(fault, origin));
             }
         }
     }
@@ -300,7 +301,8 @@ impl Auditor<'_> {
     fn list_lost_routes(&mut self, debts: &[usize]) {
         let owed = self.agenda.owed;
         if !debts.is_empty() {
-            stand_in::want(self.engine, debts.iter().flat_map(|&it| matches_of(&owed[it])));
+            let all = debts.iter().flat_map(|&it| owed[it].headers().matches_in(self.agenda.scope));
+            stand_in::want(self.engine, all);
         }
         for &index in debts {
             let is_its_own =
@@ -328,7 +330,7 @@ fn has_room(fault: &Fault) -> bool {
 /// Gives the faults the destinations of `others` with their root causes.
 fn add_names(faults: &mut [Fault], others: &[Fault]) {
     let others = BTreeMap::from_iter(others.iter().map(|it| (&it.cause, it)));
-    for Fault { witness, cause, prefixes } in faults.iter_mut().filter(|it| has_room(it)) {
+    for Fault { witness, cause, prefixes, .. } in faults.iter_mut().filter(|it| has_room(it)) {
         let Some(other) = others.get(cause) else { continue };
         let (named, mut new) = (&mut witness.addresses, other.witness.addresses.clone());
         new.retain(|it| !named.contains(it));
@@ -342,10 +344,6 @@ pub(super) fn lacks_a_route(fault: &Fault) -> bool {
         && fault.witness.paths.iter().all(|it| it.end == End::NoRoute)
 }
 
-pub(super) fn lacks_a_live_port(fault: &Fault) -> bool {
-    fault.witness.paths.last().is_some_and(|it| it.end == End::NoLivePort)
-}
-
 /// The destinations that a cause can have: a null route's are its own.
 pub(super) fn reach_of(header: &Header, witness: &Violation) -> Scope {
     let path = witness.paths.last().filter(|it| it.end == End::Discard);
@@ -356,35 +354,4 @@ pub(super) fn reach_of(header: &Header, witness: &Violation) -> Scope {
 
 pub(super) fn last_switch(fault: &Fault) -> Option<&Name> {
     Some(&fault.witness.paths.last()?.hops.last()?.switch)
-}
-
-/// What the stand-in has to deliver for a debt.
-fn matches_of(owed: &Owed) -> impl Iterator<Item = MatchExcept> {
-    let fields = if let Demand::Delivery(fields) = owed.demand { fields } else { Match::ANY };
-    owed.parts
-        .iter()
-        .filter_map(move |it| fields.and(&Match::route(it.vrf, it.dst)))
-        .map(MatchExcept::from)
-}
-
-/// Keeps each acceptance as far as it still has something to excuse. A rule that drops packets is
-/// meant for as long as it is there, even while nothing delivers them. A missing route is no rule,
-/// so it is meant only while it counts, and retired prefixes leave nothing behind.
-pub(super) fn lasting(
-    engine: &mut Engine,
-    mut accepted: Vec<Accepted>,
-    counted: &BTreeSet<String>,
-) -> Vec<Accepted> {
-    let within = union(accepted.iter().map(|it| &it.headers.within));
-    if accepted.iter().all(|it| counted.contains(&it.cause)) {
-        return accepted;
-    }
-    stand_in::want_all(engine, &within);
-    let audit = engine.audit_within(&within);
-    let rules = BTreeSet::from_iter(
-        audit.faults.iter().filter(|it| !lacks_a_route(it)).map(|it| &it.cause),
-    );
-    let is_unsure = !audit.too_complex.is_empty();
-    accepted.retain(|it| is_unsure || counted.contains(&it.cause) || rules.contains(&it.cause));
-    accepted
 }

@@ -11,32 +11,29 @@
 //! | module | job |
 //! |---|---|
 //! | `debts` | what is remembered from one sweep to the next |
-//! | `owed`, `accepted`, `inherited` | its parts: what is owed, was expected, and comes from a lost log |
+//! | `owed`, `excuses`, `inherited` | its parts: what is owed, was expected, and comes from a lost log |
 //! | `shard` | the order of work for one shard |
 //! | `claims`, `hidden` | which destinations a switch has as its own, or had before an unmodelled route |
 //! | `moves` | what each step did on its own switches |
 //! | `deliveries` | what of that was delivered, by the engine's word |
-//! | `owing`, `leaks`, `payment` | what that leaves owed, and what retires or pays it |
+//! | `owing`, `leaks` | what that leaves owed, and what retires or pays it |
 //! | `ahead` | what is owed before a sweep has said so |
-//! | `denials` | which losses go on counting behind a deny |
 //! | `expected` | the order of work for what was expected |
-//! | `trail`, `acceptance`, `older` | which faults were expected: for one header, for all, and less older faults |
-//! | `shuts` | which of those were expected only until a link is back |
-//! | `lapses` | which of many are expected again after an overlap |
+//! | `expected`, `older`, `writes` | which faults each step expected, less older ones, and until when |
+//! | `lapses` | which are expected again after a mistake has overlapped them |
+//! | `accepted` | the same, as earlier releases stored it |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
 //! | `unseen` | which switches their sources have lost sight of |
 //! | `lookback` | which destinations were broken before |
 //! | `supply`, `ranges`, `headers` | reading tables and steps; sets of destinations and of headers |
 
-mod acceptance;
 mod accepted;
 mod ahead;
 mod audits;
 mod claims;
-mod classes;
 mod debts;
 mod deliveries;
-mod denials;
+mod excuses;
 mod expected;
 mod headers;
 mod hidden;
@@ -48,14 +45,12 @@ mod moves;
 mod older;
 mod owed;
 mod owing;
-mod payment;
 mod ranges;
 mod shard;
-mod shuts;
 mod stand_in;
 mod supply;
-mod trail;
 mod unseen;
+mod writes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
@@ -63,9 +58,9 @@ use std::pin::pin;
 use futures::FutureExt;
 use hopcheck_cluster::message::{Assignment, Question, Response};
 use hopcheck_cluster::{ShardId, load_of, reads, waivers_in};
-use hopcheck_ledger::{Error, Head, Ledger};
+use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
-    Expect, Fault, Header, Judgement, Key, KeyRange, Kind, Moment, Network, Position, Prefix,
+    Expect, Fault, Header, Judgement, Key, KeyRange, Kind, Moment, Name, Network, Position, Prefix,
     Reason, Row, Scope, Step, Target, Targets, Waiver,
 };
 use serde::{Deserialize, Serialize};
@@ -73,32 +68,41 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::ahead::debts_ahead;
 pub(crate) use self::claims::prefix_in_doubt;
 pub use self::debts::Debts;
+pub use self::excuses::ListedExcuse;
 pub(crate) use self::inherited::Inherited;
 pub use self::inherited::{Retired, Retirements};
 pub use self::lookback::Lookback;
 pub(crate) use self::ranges::{difference, intersection, union};
-pub use self::stand_in::faults_if_wanted;
 use self::supply::{FromLedger, Source};
 pub use self::supply::{Snapshot, Supplier, Unsupplied};
 pub(crate) use self::unseen::Unseen;
 use crate::stored;
 
-/// Follows a switch's name in the cause of a loss that no plain audit lists.
-pub const LOST: &str = "has lost a destination that was reachable";
+/// The cause of a loss that no plain audit lists.
+pub(crate) fn lost_by(switch: Option<&Name>) -> String {
+    format!(
+        "{} has lost a destination that was reachable",
+        switch.map_or("the network", Name::as_str)
+    )
+}
 
 /// A sweep is told of so many witnesses, the newest. Claims and replays find what older ones show.
 const MOST_WITNESSES: usize = 10_000;
+/// The engine's visits for one sweep's replay, and again for its payments. They take some seconds.
+const MOST_VISITS: usize = 1_000_000;
 /// Verdicts are read so many positions at a time.
 const STRETCH: u64 = 16_384;
 /// A step that was placed under a waiver is logged no later than this after its end.
 const LOGGING_US: u64 = 1_000_000;
+
+const VISITS_FOR_EXCUSES: usize = 2_000_000;
 
 /// The question.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sweep {
     debts: Debts,
     has_gap: bool,
-    /// Retention has dropped the steps that would bring an acceptance back.
+    /// Retention has dropped the steps that would bring an excuse back.
     #[serde(default)]
     has_lost_a_lapse: bool,
     /// The tables are audited as they were here.
@@ -115,11 +119,13 @@ pub struct Sweep {
     /// The steps that only took back changes which were never installed.
     #[serde(default)]
     pub retractions: BTreeSet<Position>,
+    /// Bounds the work on what was delivered.
+    pub most_visits: usize,
     targets: Vec<Target>,
     granted: Vec<Granted>,
     verdicts: Verdicts,
-    /// After an upgrade, a sweep of the steps before it. Only what that accepts is kept.
-    earlier: Option<Box<Sweep>>,
+    /// How many vertices each shard may walk to tell what is excused. The default takes some seconds.
+    pub visits_for_excuses: usize,
 }
 
 /// A waiver's entry, which the steps in `(after, through]` carry.
@@ -138,10 +144,10 @@ struct Verdicts {
     /// Those that brought a loop.
     #[serde(default)]
     looping: Vec<Position>,
+    /// All that aren't safe, since the first step whose excuses have yet to be made. Each says whether
+    /// all its findings are known, and expected or waived.
+    alarms: Vec<(Position, bool)>,
     witnesses: VecDeque<Witnessed>,
-    /// There were more.
-    #[serde(default)]
-    is_cut_short: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -184,6 +190,8 @@ pub struct Found {
     pub origin: Origin,
     /// Nothing shows that its destination was ever delivered.
     pub is_mild: bool,
+    /// No plain audit lists it, so its cause only says who lost it.
+    pub is_lost_everywhere: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -206,39 +214,27 @@ impl Sweep {
     pub(crate) fn up_to(
         at: Position,
         ledger: &Ledger,
-        debts: Debts,
-        now_ms: u64,
-    ) -> Result<Self, Error> {
-        let (_held, head) = (ledger.hold_history(), ledger.head());
-        let mut sweep = Self::through(at, (ledger, &head), debts, now_ms)?;
-        let upgraded = sweep.debts.swept;
-        if let Some(unread) = sweep.debts.unread.filter(|_| ledger.oldest() < upgraded) {
-            let debts = Debts::starting_at(unread);
-            sweep.earlier = Some(Self::through(upgraded, (ledger, &head), debts, now_ms)?.into());
-        }
-        Ok(sweep)
-    }
-
-    fn through(
-        at: Position,
-        (ledger, head): (&Ledger, &Head),
         mut debts: Debts,
         now_ms: u64,
     ) -> Result<Self, Error> {
+        let (_held, head) = (ledger.hold_history(), &ledger.head());
         let network = &head.setup.as_ref().ok_or(Error::NoNetwork)?.network;
         let load = load_of(head.base);
         if debts.load.is_some() && debts.load != load {
             debts = Debts::default();
         }
         let oldest = ledger.oldest();
-        let has_lost_a_lapse = debts.lapsed.extract_if(.., |it| it.since < oldest).count() > 0;
+        debts.upgrade_acceptances(network);
+        let has_lost_a_lapse = debts.excuses.forget_before(oldest);
         let has_gap = debts.swept < oldest;
         (debts.load, debts.swept) = (load, debts.swept.max(oldest).min(at));
-        let verdicts = Verdicts::read(ledger, network, debts.swept, at)?;
+        let mut verdicts = Verdicts::read(ledger, network, debts.swept, at)?;
+        let read = debts.excuses.unread.iter().map(|it| it.after).fold(debts.swept, Position::min);
+        verdicts.alarms.splice(..0, Verdicts::read(ledger, network, read, debts.swept)?.alarms);
         let mut granted = Vec::new();
         for waiver in waivers_in(head).into_iter().filter(|it| !it.is_for_unmodelled) {
             match ledger.position_at(waiver.expires_us.saturating_add(LOGGING_US)) {
-                Ok(through) if through > debts.swept => {
+                Ok(through) if through > read => {
                     granted.push(Granted { expect: waiver.expect, after: waiver.after, through })
                 }
                 Ok(_) | Err(Error::TimeNotRetained { .. }) => {}
@@ -258,10 +254,11 @@ impl Sweep {
             watches,
             lookbacks: Vec::new(),
             retractions: BTreeSet::new(),
+            most_visits: MOST_VISITS,
             targets,
             granted,
             verdicts,
-            earlier: None,
+            visits_for_excuses: VISITS_FOR_EXCUSES,
         })
     }
 
@@ -277,11 +274,8 @@ impl Sweep {
         snapshots: Vec<Snapshot>,
         supplier: &mut impl Supplier,
     ) -> Result<Response, Unsupplied> {
-        let mut sweep: Sweep = stored::decode(question).expect("the leader has this protocol");
+        let sweep: Sweep = stored::decode(question).expect("the leader has this protocol");
         let source = &mut Source::new(supplier, assignment, snapshots);
-        if let Some(earlier) = sweep.earlier.take() {
-            sweep.debts.accepted.extend(shard::sweep(&earlier, source).await?.debts.accepted);
-        }
         let mut swept = shard::sweep(&sweep, source).await?;
         swept.broken = lookback::broken(&sweep, source).await;
         Ok(Response::Swept(stored::encode(&swept).into()))
@@ -358,6 +352,12 @@ impl Verdicts {
         self.may_have_lost(position) || self.looping.binary_search(&position).is_ok()
     }
 
+    /// Whether a step may have a new finding that it didn't expect by itself.
+    fn is_an_alarm(&self, position: Position, step: &Step) -> bool {
+        let own = self.alarms.binary_search_by_key(&position, |it| it.0);
+        own.is_ok_and(|it| !(self.alarms[it].1 && step.expect.is_empty()))
+    }
+
     /// A step's first witness for the loss of a header that was delivered.
     fn loss_at(&self, position: Position) -> Option<&Witnessed> {
         self.shown_at(position).find(|it| it.lost.is_some())
@@ -370,6 +370,8 @@ impl Verdicts {
     }
 
     fn note(&mut self, position: Position, judgement: &Judgement, network: &Network) {
+        let is_known = judgement.doubt.is_none() && judgement.suspected.is_empty();
+        self.alarms.push((position, is_known && !judgement.unexpected));
         let mut all = judgement.violations.iter().chain(&judgement.suspected);
         self.looping.extend(all.clone().any(|it| it.kind == Kind::Loop).then_some(position));
         if judgement.doubt == Some(Reason::TooComplex) || all.any(|it| it.kind == Kind::BlackHole) {
@@ -390,7 +392,6 @@ impl Verdicts {
             });
             if self.witnesses.len() > MOST_WITNESSES {
                 self.witnesses.pop_front();
-                self.is_cut_short = true;
             }
         }
     }
@@ -436,6 +437,10 @@ impl Swept {
 }
 
 impl Found {
+    fn new(fault: Fault, origin: Origin) -> Self {
+        Self { fault, origin, is_mild: false, is_lost_everywhere: false }
+    }
+
     /// Leaves one for each root cause, for each step's debts of a kind, and for each gain's cause.
     fn merge(all: Vec<Found>) -> Vec<Found> {
         let mut merged = BTreeMap::<_, Found>::new();
@@ -450,7 +455,8 @@ impl Found {
             let key = (origin, kind, intent.cloned());
             if let Some(known) = merged.remove(&key) {
                 found.fault.cause.clone_from(&known.fault.cause);
-                found.fault = Fault::merge([known.fault, found.fault]).remove(0);
+                found.fault = Fault::merge_some([known.fault, found.fault]).remove(0);
+                found.is_lost_everywhere = known.is_lost_everywhere;
                 found.is_mild &= known.is_mild;
                 if let (Origin::Gained(_, own), Origin::Gained(_, other)) =
                     (&mut found.origin, &known.origin)
@@ -460,6 +466,7 @@ impl Found {
             }
             merged.insert(key, found);
         }
+        merged.values_mut().for_each(|it| it.fault.repeats = 0);
         merged.into_values().collect()
     }
 }

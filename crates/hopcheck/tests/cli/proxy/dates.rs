@@ -1,5 +1,6 @@
 //! An observed write counts from when its switch made it, as nearly as the proxy can tell.
 
+use hopcheck_proxy::gnmi::Notification;
 use hopcheck_proxy::p4::UpdateKind::Modify;
 use nix::sys::signal::Signal;
 use serde_json::Value;
@@ -44,6 +45,49 @@ fn a_slow_answer_confirms_no_phantom() {
 }
 
 #[test]
+fn nor_does_one_that_takes_less_than_the_longest_wait() {
+    let (lab, controller) = lab("");
+    let reroute = |device, port| controller.codes(device, &[(Modify, route(RACK2, port))]);
+    for _ in 0..5 {
+        std::thread::scope(|scope| {
+            let stall = lab.switches.stall_answers(TOR1);
+            scope.spawn(|| reroute(TOR1, "up2"));
+            while !stall.has_caught_one() {
+                std::thread::yield_now();
+            }
+            assert_eq!(reroute(SPINE1, "t1"), [Code::Ok]);
+            // The delay itself is the fault, and the phantom has to outlast the clock error.
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        });
+        assert_eq!([reroute(SPINE1, "t2"), reroute(TOR1, "up1")], [[Code::Ok]; 2]);
+        lab.agrees();
+    }
+    assert_eq!(watched(&lab).into_iter().find(finds_a_loop), None);
+}
+
+#[test]
+fn a_port_may_have_changed_at_any_time_since_its_notifications_timestamp() {
+    for mode in ["observe", "enforce"] {
+        let mut lab = Lab::with_gnmi(&["up1", "up2", "h", "t1", "t2"]);
+        let _controller = lab.program(&format!("mode = '{mode}'"));
+        let mut is_up = true;
+        // A proxy that has just been held up gives no time at all.
+        let (report, made_us) = eventually("a report has a time", || {
+            is_up = !is_up;
+            let mut news = Notification::of_port("up2", is_up);
+            news.timestamp_ns -= 300_000_000;
+            let made_us = news.timestamp_ns / 1000;
+            lab.switches.publish(news);
+            lab.agrees_on(TOR1, "the news", |it| it.down.contains("up2") != is_up);
+            let report = super::changes_after(&lab.cluster, "tor1", 0).pop()?;
+            report["time_us"].is_i64().then_some((report, made_us))
+        });
+        let [time_us, span_us] = ["time_us", "span_us"].map(|it| report[it].as_i64().unwrap_or(0));
+        assert!(time_us - span_us < made_us + 100_000, "{report}");
+    }
+}
+
+#[test]
 fn a_report_that_arrives_late_has_the_time_of_its_write() {
     let (lab, controller) = lab("");
     lab.pause_gateways();
@@ -58,12 +102,13 @@ fn a_report_that_arrives_late_has_the_time_of_its_write() {
 }
 
 #[test]
-fn a_safe_change_that_may_have_ended_a_loop_before_a_slow_answer_is_unchecked() {
+fn a_write_whose_loop_may_have_ended_before_its_slow_answer_is_unchecked() {
     let (lab, controller) = lab("");
     let reroute = |device, port| controller.codes(device, &[(Modify, route(RACK2, port))]);
     assert_eq!([reroute(TOR1, "up2"), reroute(SPINE1, "t1")], [[Code::Ok]; 2]);
     lab.agrees();
-    let before = lab.cluster.run("cut", &[], "").json()[0]["seqs"]["spine1"].as_u64();
+    let seqs = lab.cluster.run("cut", &[], "").json()[0]["seqs"].clone();
+    let before = seqs["spine1"].as_u64();
     std::thread::scope(|scope| {
         let stall = lab.switches.stall_answers(TOR1);
         scope.spawn(|| reroute(TOR1, "up1"));
@@ -76,7 +121,8 @@ fn a_safe_change_that_may_have_ended_a_loop_before_a_slow_answer_is_unchecked() 
         std::thread::sleep(std::time::Duration::from_millis(100));
     });
     eventually("watch says so", || {
-        let is_it = |it: &Value| it["switch"] == "spine1" && it["seq"].as_u64() > before;
+        let is_it =
+            |it: &Value| it["switch"] == "tor1" && it["seq"].as_u64() > seqs["tor1"].as_u64();
         watched(&lab).into_iter().find(|it| is_it(it) && it["unchecked"] == true)
     });
 }
