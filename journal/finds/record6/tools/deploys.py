@@ -29,13 +29,14 @@ def install(it, ops):
     with lock:
         before = {o['dst']: cycles(real[o['dst']]) for o in ops}; apply(real, it['switch'], ops); log('install', it['switch'], it['seq']); C['installs'] += 1
         made.extend((d, c, it) for d in before for c in cycles(real[d]) - before[d])
-def undo(r, it, sure, depth=0):
+def undo(r, it, sure, depth=0, inverse=None):
     log('undo..', it['switch'], it['seq'], sure); v = ask('undo', None, 'POST', **it, attempt=r.getrandbits(60) + 1, not_installed=sure)[0]
+    if inverse and 'install the inverse and confirm it' in v.get('reason', ''): C['inverse installed unjudged'] += 1; install(it, inverse); return ask('confirm', [it])      # as the refusal says
     if v['result'] == 'refused': C['undo refused'] += 1; return log('refused', it['switch'], it['seq'], v)
     inv = {'switch': v['switch'], 'seq': v['seq']}; log('undone', it['switch'], it['seq'], v['seq']); ops = ask('history', switch=v['switch'], **{'from': v['position'], 'until': v['position']})[0]['ops']; nap(r)
     w = ask('wait', [inv])[0]; log('wait', inv['switch'], inv['seq'], w['install'], w.get('detail')); C['inverse ' + w['install']] += 1
     if w['install'] == 'clear': nap(r); install(inv, ops); ask('confirm', [inv])
-    elif w['install'] == 'gate_again' and depth < 3: undo(r, inv, True, depth + 1)
+    elif w['install'] == 'gate_again' and depth < 3: undo(r, inv, True, depth + 1, ops)
 nap = lambda r: time.sleep(r.choice([0, 0, .003, .02, .06]))
 def controller(r):
     try:

@@ -75,7 +75,9 @@ for E in R['eps']:
                 if not any(n.get('unchecked') for n in N[p] + at[p]): bad('overtaker not unchecked' + ' near a fault' * any(a - 4e6 < e[1] < E['t1'] + 2e5 and e[0] != '-' for e in R['ev']), tag, K(l), 'since gate', (span[0] - a) // 1000, 'before install', (b - span[0]) // 1000)
     for t0, t1, l, v, nh, to in E.get('down', []):
         C['down ' + v['result']] += 1
-        if v['result'] == 'unsafe' and not loops({**nh, l['switch']: to}) - loops(nh): bad('gate turned down a safe change', tag, K(l), ms(t0), ms(t1), short(v))
+        # A filter matches in every VRF, and `red` has no routes. So one that forwards does move a black hole there.
+        if v['result'] == 'unsafe' and l['ops'][0]['op'] == 'set_filter' and all((w['kind'], w['header']['vrf']) == ('black_hole', 'red') for w in v['violations']): C['down in red'] += 1
+        elif v['result'] == 'unsafe' and not loops({**nh, l['switch']: to}) - loops(nh): bad('gate turned down a safe change', tag, K(l), ms(t0), ms(t1), short(v))
 sent = {K(l): l for E in R['eps'] for l in [s[1] for s in E['steps']] + E['extra']}; import ipaddress; net = ipaddress.ip_network
 def results(v, ns):
     r = {'unsafe' if n.get('late') else 'unknown' for n in ns if n.get('late') or n.get('unchecked') or n.get('expired')} | ({'unknown'} if v.get('unchecked') else set())

@@ -32,7 +32,7 @@ def story(i, kind, how, delay, ending):
             if kind != 'verdict alone': bad('clear behind a change that nobody ended', kind, how, x, y, w)
             return ask('confirm', [y])
         undo(y, '&not_installed=true')
-        if over and 'overdue' in w.get('detail', ''): break
+        if over and "wasn't confirmed in time" in w.get('detail', ''): break
         time.sleep(random.uniform(1, 4))
     if kind == 'verdict alone': return bad('overdue, though it asked for a verdict alone', x, w)
     st = next(filter(None, (rig.status(20) for _ in range(9)))); C['listed'] += 1; ['a', x['seq']] in st['overdue'] or bad('not listed as overdue', x, st['overdue'])
