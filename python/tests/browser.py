@@ -113,6 +113,29 @@ def page(cluster: Cluster, blank_page: Page) -> Page:
     return blank_page
 
 
+def answer_with(page: Page, path: str, script: str) -> None:
+    """Has `script` make the page's lines for a call out of the cluster's `lines`."""
+    page.run(f"""
+        const real = fetch;
+        window.fetch = async (url, options) => {{
+          const response = await real(url, options);
+          if (!url.startsWith("v1/{path}")) return response;
+          const lines = (await response.text()).split("\\n").filter(Boolean).map((it) => JSON.parse(it));
+          return new Response(({script}).map((it) => JSON.stringify(it)).join("\\n"));
+        }};""")  # noqa: E501
+
+
+def lose_calls(page: Page, path: str) -> None:
+    """Until the page's `isDown` is cleared."""
+    page.run(f"""
+        const real = fetch;
+        window.isDown = true;
+        window.fetch = async (url, options) => {{
+          if (isDown && url.startsWith("v1/{path}")) throw new TypeError("Failed to fetch");
+          return real(url, options);
+        }};""")
+
+
 def flapping(first_seq: int, count: int) -> list[Change]:
     """spine1 breaks rack 2's route at each odd `seq`, and mends it at each even one."""
     seqs = range(first_seq, first_seq + count)

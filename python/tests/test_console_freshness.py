@@ -2,23 +2,12 @@
 
 import signal
 
-from browser import Page, flapping, idle, seconds_ago
+from browser import Page, flapping, idle, lose_calls, seconds_ago
 from conftest import Cluster, eventually, route
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 
 from hopcheck import Client
-
-
-def lose_calls(page: Page, path: str) -> None:
-    """Until the page's `isDown` is cleared."""
-    page.run(f"""
-        const real = fetch;
-        window.isDown = true;
-        window.fetch = async (url, options) => {{
-          if (isDown && url.startsWith("v1/{path}")) throw new TypeError("Failed to fetch");
-          return real(url, options);
-        }};""")
 
 
 def test_every_turned_down_change_of_a_burst_is_listed(page: Page, client: Client) -> None:

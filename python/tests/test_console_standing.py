@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 
-from browser import Page, flapping, idle, seconds_ago
+from browser import Page, answer_with, flapping, idle, seconds_ago
 from conftest import Cluster, call, eventually, route
 
 from hopcheck import Change, Client
@@ -38,18 +38,6 @@ def webhook() -> Iterator[tuple[str, list[dict[str, Any]]]]:
             yield f"http://127.0.0.1:{server.server_port}/", alerts
         finally:
             server.shutdown()
-
-
-def answer_with(page: Page, path: str, script: str) -> None:
-    """Has `script` make the page's lines for a call out of the cluster's `lines`."""
-    page.run(f"""
-        const real = fetch;
-        window.fetch = async (url, options) => {{
-          const response = await real(url, options);
-          if (!url.startsWith("v1/{path}")) return response;
-          const lines = (await response.text()).split("\\n").filter(Boolean).map((it) => JSON.parse(it));
-          return new Response(({script}).map((it) => JSON.stringify(it)).join("\\n"));
-        }};""")  # noqa: E501
 
 
 def clear_a_fault(page: Page, client: Client, lines: str) -> None:
@@ -134,10 +122,11 @@ def test_an_unchecked_line_shows_wherever_its_change_does(
 ) -> None:
     client.submit([route("tor1", 1, 2, "up1")])
     client.submit([seconds_ago(route("spine1", 1, 2, "t2"), 5)])
-    eventually(lambda: page.count("#feed li", "uncheckedspine1 seq 1") == 2)
+    page.shows("#feed li", "uncheckedspine1 seq 1")
+    page.shows("#feed li", "noticespine1 seq 1: couldn't be judged in full")
     page.type("history", switch="spine1\n")
     page.shows("#found-note", "1 found")
-    assert page.texts("#found .badge") == ["unchecked", "unchecked"]
+    assert page.texts("#found .badge") == ["unchecked", "notice"]
     page.click("#found button")
     page.shows("#witness-title .badge.doubt", "unchecked")
     printed = cluster.run("history", "--server", cluster.server, "--result", "unknown")

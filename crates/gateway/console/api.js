@@ -31,8 +31,8 @@ export async function get(path, query = {}, patienceMs = 60_000) {
 }
 
 /** One page of a search of the history. */
-export async function search(query) {
-  const lines = await get("history", query);
+export async function search(query, patienceMs) {
+  const lines = await get("history", query, patienceMs);
   return { found: lines.filter((it) => it.result), ...lines.find((it) => !it.result) };
 }
 

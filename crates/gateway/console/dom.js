@@ -44,8 +44,14 @@ export function showFigure(name, value) {
   figure.lastChild.textContent = value;
 }
 
+/** A switch's name may have spaces at its ends, so those go only if that makes it a name that the field offers. */
+function textOf({ list, value }) {
+  const isOffered = (name) => [...list.options].some((it) => it.value === name);
+  return list && (isOffered(value) || !isOffered(value.trim())) && value.trim() ? value : value.trim();
+}
+
 export const fieldsOf = (form) =>
-  Object.fromEntries([...new FormData(form)].map(([name, text]) => [name, text.trim()]));
+  Object.fromEntries([...new FormData(form).keys()].map((name) => [name, textOf(form.elements[name])]));
 
 /** In the form that the page's own fields take. */
 export function localTime(time) {

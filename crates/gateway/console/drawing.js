@@ -4,6 +4,7 @@
 import { svg, words } from "./dom.js";
 
 const [ROW, BOX_HEIGHT, GAP, MARGIN, LETTER] = [78, 26, 46, 50, 7];
+const LEAST_COLUMN = 60;
 const MOST_STUBS = 7;
 /** A long path through a mesh is folded into lines of this many switches. */
 const LINE = 7;
@@ -12,7 +13,6 @@ export const toneOf = (end) => (end === "delivered" ? "good" : end === "denied" 
 
 function layOut(paths, network) {
   const names = [...new Set(paths.flatMap((path) => path.hops.map((hop) => hop.switch)))];
-  const width = Math.max(...names.map((name) => name.length)) * LETTER + 20;
   const tierOf = (name) => network.switches.get(name)?.tier ?? 0;
   const tiers = [...new Set(names.map(tierOf))].sort((a, b) => b - a);
   const place = (name, index) => {
@@ -20,11 +20,17 @@ function layOut(paths, network) {
     const [line, column] = [Math.floor(index / LINE), index % LINE];
     return [line % 2 ? LINE - 1 - column : column, line];
   };
-  return new Map(names.map((name, index) => {
+  const boxes = names.map((name, index) => {
     const [column, row] = place(name, index);
-    const [x, y] = [MARGIN + width / 2 + column * (width + GAP), MARGIN + row * ROW];
-    return [name, { name, x, y, width }];
-  }));
+    return { name, column, y: MARGIN + row * ROW, width: name.length * LETTER + 20 };
+  });
+  let left = MARGIN;
+  for (const [, column] of [...Map.groupBy(boxes, (it) => it.column)].sort(([a], [b]) => a - b)) {
+    const width = Math.max(LEAST_COLUMN, ...column.map((it) => it.width));
+    for (const box of column) box.x = left + width / 2;
+    left += width + GAP;
+  }
+  return new Map(boxes.map((it) => [it.name, it]));
 }
 
 /** Where the line from a box's centre towards a point leaves the box. */
@@ -38,7 +44,7 @@ function rim(box, towards) {
 function arrow(from, to, number, tone, bend) {
   const [dx, dy] = [to.x - from.x, to.y - from.y];
   const length = Math.hypot(dx, dy);
-  const sag = bend + (dy === 0 && length > 1.5 * (from.width + GAP) ? 46 : 0);
+  const sag = bend + (dy === 0 && Math.abs(to.column - from.column) > 1 ? 46 : 0);
   const bow = { x: from.x + dx / 2 + (dy / length) * sag, y: from.y + dy / 2 - (dx / length) * sag };
   const [start, end] = [rim(from, bow), rim(to, bow)];
   const angle = (Math.atan2(end.y - bow.y, end.x - bow.x) * 180) / Math.PI;

@@ -3,7 +3,7 @@
 import { onShow, pin, show } from "./address.js";
 import { get, keep, search, sleep } from "./api.js";
 import { badge, byId, count, html, isInUse, listRow, localTime, words } from "./dom.js";
-import { notePaging, whyFaultsAreUnknown } from "./health.js";
+import { BLIND, UNMODELLED, notePaging, whyFaultsAreUnknown } from "./health.js";
 import { showHeading, showWitnesses } from "./panel.js";
 
 const PAGE = 500;
@@ -20,10 +20,15 @@ function gapsIn(lines) {
   const why = (gap) =>
     gap.audited_at !== undefined ? `the changes since position ${count(gap.audited_at)} haven't been audited`
     : gap.unaudited ? "the base hasn't been audited yet"
-    : gap.blind_spots ? "the tables of some switches aren't known"
-    : gap.unmodelled_switches ? "some rules are unmodelled" : "some destinations weren't looked at";
-  return lines.filter((line) => line.incomplete).map(why).join(", and ");
+    : gap.blind_spots ? BLIND
+    : gap.unmodelled_switches ? UNMODELLED : "some destinations weren't looked at";
+  return lines.filter((line) => line.incomplete).map(why);
 }
+
+const listOf = (reasons) => [...new Set(reasons)].join(", and ");
+
+/** Whether the cluster says that its tracking of faults is behind. */
+const isBehind = (lines) => lines.some((it) => it.incomplete && it.unaudited);
 
 function row({ id, kind, expected, pages, opened, cause }) {
   const label = badge(words(kind), expected && !pages ? "doubt" : "bad");
@@ -43,7 +48,7 @@ function linkTo({ id, opened }) {
   return button;
 }
 
-function heading({ id, cause, opened, cleared, blast, waiver, expected, pages, beyond_audit }, state, next, gaps) {
+function heading({ id, cause, opened, cleared, blast, waiver, expected, pages, beyond_audit }, state, next, doubt) {
   const { switch: name, seq, unsure } = opened;
   const radius = blast && [
     `prefixes: ${count(blast.prefixes)}`,
@@ -54,8 +59,8 @@ function heading({ id, cause, opened, cleared, blast, waiver, expected, pages, b
     ["Id", id],
     ["Opened", when(opened) + (expected ? ", as expected" : "")],
     ["Cleared", cleared && when(cleared)],
-    ["Not sure", gaps && `It may stand, since ${gaps}.`],
-    ["Paging", pages && state[0] === "open" && "yes"],
+    ["Not sure", doubt],
+    ["Paging", pages && state[1] === "bad" && "yes"],
     ["Audit", beyond_audit && "An audit doesn't list this outage, so no time is kept for its end. It leaves the list once it is mended, expected or waived."],
     ["Came back", next && linkTo(next)],
     ["Blast radius", radius?.join(", ")],
@@ -67,27 +72,45 @@ function heading({ id, cause, opened, cleared, blast, waiver, expected, pages, b
 async function livesOf(id) {
   const lines = [];
   for (const cleared of [false, true]) lines.push(...(await get("faults", { quick: true, cleared, id }, 8000)));
-  return { lives: lines.filter((it) => it.id), gaps: gapsIn(lines) };
+  const isUnaudited = lines.some((it) => it.incomplete && (it.unaudited || it.too_complex));
+  return { lives: lines.filter((it) => it.id), gaps: listOf(gapsIn(lines)), isUnaudited };
 }
 
-/** A fault is shown as cleared only from a list that lacks nothing. `unsure` is about the date and the blame. */
-function stateOf(fault, gaps, last) {
-  if (fault && !fault.cleared) return ["open", "bad"];
-  if (!fault && !gaps && last.beyond_audit) return ["no longer listed", "doubt"];
-  return fault && !gaps ? ["cleared", "good"] : ["can't tell", "doubt"];
+/**
+ * The badge, and any doubt about it. The cluster's word holds unless it says that it hasn't looked: blind spots
+ * and unmodelled rules, which may be anywhere, are only mentioned. `unsure` is about the date and the blame.
+ */
+function stateOf(fault, { gaps, isUnaudited }, last) {
+  if (fault && !fault.cleared) {
+    return isUnaudited ? [["last seen open", "bad"], `It may have cleared, since ${gaps}.`] : [["open", "bad"]];
+  }
+  const doubt = gaps && `It may stand, since ${gaps}.`;
+  if (isUnaudited || !(fault || last.beyond_audit)) return [["can't tell", "doubt"], doubt];
+  return [fault ? ["cleared", "good"] : ["no longer listed", "doubt"], doubt];
 }
 
 /** An audit may move an opening back, so a life is named by any position in it. */
 const stoodAt = (at) => (it) => it.opened.position <= at && !(it.cleared?.position <= at);
 
-/** A fault that has cleared keeps no paths, but the verdict that opened it does. */
-async function witnessesOf(fault) {
+/**
+ * A fault that has cleared keeps its packet, but no paths. The verdict that opened it has them if it chose the same packet.
+ * Otherwise the packet is traced on that verdict's cut, for a path that ends by the rule which the fault blames.
+ */
+async function witnessOf(fault) {
   const { position, switch: name } = fault.opened;
-  if (fault.paths.length || !name) return [fault];
-  const { found } = await search({ from: position, until: position, switch: name }).catch(() => ({ found: [] }));
+  if (fault.paths.length) return fault;
+  const { found } = name ? await search({ from: position, until: position, switch: name }) : { found: [] };
   const all = found.flatMap((it) => [...(it.violations ?? []), ...(it.suspected ?? [])]);
-  const isOwn = (it) => it.kind === fault.kind && it.intent === fault.intent && it.header.dst === fault.header.dst;
-  return all.filter(isOwn).slice(0, 1);
+  const alike = all.filter((it) => it.kind === fault.kind && it.intent === fault.intent && it.paths.length);
+  const own = alike.find((it) => it.header.dst === fault.header.dst);
+  if (own) return own;
+  const isBlamed = (hop) => fault.blame === `${hop.switch} ${hop.rule ?? "has no route"}`;
+  for (const start of [...alike.slice(0, 1).map((it) => it.paths[0].hops[0]), ...(name ? [{ switch: name }] : [])]) {
+    const [{ paths }] = await get("trace", { switch: start.switch, port: start.in, ...fault.header, position });
+    const path = paths.find((it) => it.end !== "delivered" && it.hops.some(isBlamed));
+    if (path) return { ...fault, paths: [path] };
+  }
+  return fault;
 }
 
 const withoutSeqs = (key, value) => (key === "seq" ? undefined : value);
@@ -96,26 +119,28 @@ const withoutSeqs = (key, value) => (key === "seq" ? undefined : value);
 onShow("fault", async ({ id, at }, isWanted) => {
   let [last, follows, drawn, drawnPaths] = [null, at === undefined, "", ""];
   while (isWanted()) {
-    const { lives, gaps } = await livesOf(id).catch((error) => {
+    const answer = await livesOf(id).catch((error) => {
       if (!last) throw error;
-      return {};
+      return { problem: error.message };
     });
+    const { lives, gaps } = answer;
     const fault = follows ? lives?.[0] : lives?.find(stoodAt(Number(at)));
     if (!isWanted()) return;
     if (!fault && !last) {
       const since = at === undefined ? "" : ` from position ${at}`;
       throw new Error(`No fault ${id}${since} is open, or among the last that cleared.${gaps ? ` It may be, since ${gaps}.` : ""}`);
     }
-    const state = lives ? stateOf(fault, gaps, last) : ["out of date", "doubt"];
+    const [state, doubt] = lives ? stateOf(fault, answer, last) : [["out of date", "doubt"], answer.problem];
     const next = fault && lives[0].opened.position > fault.opened.position && lives[0];
     // Drawing the same text again would undo a selection in it.
-    const drawing = JSON.stringify([fault, state, gaps, next && next.opened]);
+    const drawing = JSON.stringify([fault, state, doubt, next && next.opened]);
     const shown = fault && [fault.opened.position, fault.header, fault.addresses, fault.blame, fault.paths];
     const paths = JSON.stringify(shown, withoutSeqs);
     const isNewLife = fault && fault.opened.position !== last?.opened.position;
-    const witnesses = (isNewLife || (fault?.paths.length && paths !== drawnPaths)) && (await witnessesOf(fault));
+    const isDue = isNewLife || (fault?.paths.length && paths !== drawnPaths);
+    const witnesses = isDue && [await witnessOf(fault).catch((error) => ({ ...fault, problem: error.message }))];
     if (!isWanted()) return;
-    if (drawing !== drawn) heading(fault ?? last, state, next, state[0] !== "open" && gaps);
+    if (drawing !== drawn) heading(fault ?? last, state, next, doubt);
     if (isNewLife) pin("fault", { id, at: fault.opened.position });
     if (witnesses) showWitnesses(witnesses, fault.cleared && { position: fault.opened.position }, !last);
     [last, drawn, drawnPaths] = [fault ?? last, drawing, witnesses ? paths : drawnPaths];
@@ -127,24 +152,25 @@ onShow("fault", async ({ id, at }, isWanted) => {
 
 export function startFaults(latestStatus) {
   const [list, note] = [byId("faults"), byId("faults-note")];
-  let [limit, lines, problem, listed] = [PAGE, null, "", ""];
+  let [limit, lines, problem, listed, askedMs] = [PAGE, null, "", "", 0];
   const isFault = (line) => !line.incomplete;
   const drawn = () => JSON.stringify([limit, lines.filter(isFault).map((it) => [it.id, it.opened.position, it.pages])]);
   const annotate = async () => {
     if (!lines) return;
-    const gaps = [whyFaultsAreUnknown(latestStatus()), gapsIn(lines)].filter(Boolean).join(", and ");
+    const gaps = listOf([...whyFaultsAreUnknown(latestStatus(), askedMs), ...gapsIn(lines)]);
     const hasSome = lines.some(isFault);
     note.textContent = [
       problem && `Out of date: ${problem}.`,
       !hasSome && latestStatus()?.open_faults && "Asking again, since the cluster counts some.",
       gaps && `There may be ${hasSome ? "more" : "some"}, since ${gaps}.`,
+      hasSome && isBehind(lines) && "Some of these may have cleared.",
       listed !== drawn() && "Paused while in use, and out of date.",
     ].filter(Boolean).join(" ");
     list.dataset.empty = note.textContent || hasSome ? "" : "None.";
     notePaging(lines.filter((it) => it.pages).length);
   };
   const refresh = async (isAsked) => {
-    [lines, problem] = [await get("faults", { quick: true, limit: limit + 1 }), ""];
+    [askedMs, lines, problem] = [performance.now(), await get("faults", { quick: true, limit: limit + 1 }), ""];
     if (isAsked || !isInUse(list)) {
       const faults = lines.filter(isFault);
       const focused = [...list.children].findIndex((it) => it.contains(document.activeElement));
@@ -165,4 +191,5 @@ export function startFaults(latestStatus) {
   };
   keep(REFRESH_MS, refresh, complain);
   keep(250, annotate);
+  addEventListener("finding", annotate);
 }

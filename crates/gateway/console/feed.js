@@ -1,10 +1,11 @@
 // The latest verdicts and late findings. Wherever the list skips positions, a row says so, and
-// fetches the verdicts there that aren't safe.
+// fetches the verdicts there that aren't safe, and the notices that were told there.
 
 import { get, keep, search } from "./api.js";
 import { badge, byId, count, isInUse, listRow } from "./dom.js";
-import { nameOf, review } from "./standing.js";
-import { verdictRow } from "./verdicts.js";
+import { noteFinding } from "./health.js";
+import { keepStanding, newsSoFar, noteNews, track } from "./standing.js";
+import { noticesOf, verdictRow } from "./verdicts.js";
 
 const [SAFE_KEPT, OTHERS_KEPT, PAGE] = [100, 3000, 1000];
 /** How far back the list starts, and how far behind it may fall without skipping. */
@@ -14,7 +15,7 @@ const ALL_SHOWN = 20;
 
 let othersKept = OTHERS_KEPT;
 
-const row = (entry) => verdictRow(entry);
+const row = (entry, asOf) => track(verdictRow(entry), entry, asOf);
 
 /** They take no position, so no watch has them. Each goes above the position that it was judged on. Returns the last one's number. */
 async function addTurnedDown(list, seen, through) {
@@ -37,17 +38,24 @@ function gapRow(from, until, cursor) {
   const fill = async () => {
     button.disabled = true;
     try {
-      const { found, next } = await search({ from, until, cursor, result: "unsafe,unknown", limit: PAGE });
+      // A notice in the gap may be about a change from before it, so the search has no start.
+      const asOf = newsSoFar();
+      const { found, next } = await search({ until, cursor, result: "unsafe,unknown", limit: PAGE });
+      const all = found.flatMap((it) => [...noticesOf(it).reverse(), it]);
+      const within = all.filter((it) => from <= it.position && it.position <= until).sort((a, b) => b.position - a.position);
       const note = `From ${span}, safe verdicts aren't listed`;
       const last = next ? gapRow(from, until, next) : listRow(badge("gap", "doubt"), note, "");
-      item.replaceWith(...found.map(row), last);
+      item.replaceWith(...within.map((it) => row(it, asOf)), last);
+    } catch (error) {
+      const what = button.querySelector(".what");
+      what.title = what.textContent = `From ${span}, nothing is listed: ${error.message}`;
     } finally {
       button.disabled = false;
     }
   };
   const more = () => {
     othersKept += PAGE;
-    fill().catch(() => {});
+    fill();
   };
   const item = listRow(badge("gap", "doubt"), `List more of the unsafe and unknown from ${span}`, "", more);
   const button = item.firstChild;
@@ -62,43 +70,60 @@ function trim(list) {
   first.replaceWith(gapRow(1, Number(first.dataset.position)));
 }
 
-/**
- * `latestStatus` returns the same object until there is a newer one. `onNotices` gets the names of the changes that
- * notices have come for, and whether any may have been skipped.
- */
-export function startFeed(latestStatus, onNotices) {
-  const list = byId("feed");
+/** `latestStatus` returns the same object until there is a newer one. */
+export function startFeed(latestStatus) {
+  const [list, problems] = [byId("feed"), {}];
+  const complain = (topic, text) => {
+    problems[topic] = text;
+    const all = Object.values(problems).filter(Boolean).join(" ");
+    if (byId("feed-problem").textContent !== all) byId("feed-problem").textContent = all;
+  };
   byId("hide-safe").onchange = (event) => list.classList.toggle("hide-safe", event.target.checked);
-  let [through, noticesSeen, turnedDown, used] = [null, 0, 0, null];
+  let [through, noticesSeen, turnedDown, used, missed] = [null, 0, 0, null, null];
   const advance = async (status) => {
     const { stored, retained_from } = status;
     const shown = through ?? retained_from;
     const behind = through === null ? RECENT_POSITIONS : MOST_BEHIND;
-    // A notice may yet come at the last position shown, so that is asked for again.
-    const from = Math.max(shown, stored - behind, retained_from + 1);
-    if (from > stored) return;
+    const from = Math.max(shown + 1, stored - behind, retained_from + 1);
     const span = (from, until, safe_per_second) => (from > until ? [] : get("watch", { from, until, safe_per_second }, 10_000));
-    const later = Math.max(from, shown + 1);
-    const entries = [...(await span(from, later - 1, 0)), ...(await span(later, stored, stored - shown > ALL_SHOWN ? 5 : null))];
+    const asOf = newsSoFar();
+    // A notice may yet come at the last position shown, so that is asked for again.
+    const again = await span(Math.max(shown, retained_from + 1), Math.min(shown, stored), 0);
+    const entries = [...again, ...(await span(from, stored, stored - shown > ALL_SHOWN ? 5 : null))];
+    if (stored < shown) return;
     const noticesAt = (position) => entries.filter((it) => !it.result && it.position === position);
     const fresh = [...noticesAt(shown).slice(noticesSeen), ...entries.filter((it) => it.position > shown)];
     [through, noticesSeen] = [stored, noticesAt(stored).length];
     const gap = from > shown + 1 && gapRow(shown + 1, from - 1);
     if (gap) list.prepend(gap);
-    for (const entry of fresh) list.prepend(row(entry));
+    for (const entry of fresh) list.prepend(row(entry, asOf));
     trim(list);
-    const names = new Set(fresh.filter((it) => !it.result).map(nameOf));
-    onNotices(names, gap && behind === MOST_BEHIND);
-    await Promise.all([review(list, names, (item, entry) => item.replaceWith(row(entry))), gap && gap.fill()]);
+    if (gap || fresh.some((it) => !it.result)) noteNews();
+    if (fresh.some((it) => it.violations?.length)) noteFinding();
+    if (gap) await gap.fill();
   };
+  const attempt = (topic, lack, work) =>
+    work.then(() => complain(topic, ""), (error) => complain(topic, `${lack}: ${error.message}.`));
   keep(100, async () => {
     const status = latestStatus();
     byId("feed-paused").hidden = !isInUse(list);
     const isKnown = status && !document.body.classList.contains("out-of-date");
     list.dataset.empty = isKnown && !status.position ? "No verdict yet." : "Not known.";
-    if (status === used || isInUse(list)) return;
+    if (status === used) return;
+    // While the list doesn't follow the cluster, notices go unheard.
+    if (isInUse(list)) {
+      if (status !== missed) noteNews();
+      missed = status;
+      return;
+    }
     used = status;
-    await advance(status);
-    turnedDown = await addTurnedDown(list, turnedDown, status.stored);
+    await attempt("watch", "Out of date, since new verdicts couldn't be fetched", advance(status));
+    if (problems.watch) noteNews();
+    const adding = addTurnedDown(list, turnedDown, through ?? 0).then((last) => (turnedDown = last));
+    await attempt("turned down", "Turned-down changes aren't listed", adding);
+  });
+  keepStanding(list, latestStatus, {
+    redraw: (item, entry, asOf) => item.replaceWith(row(entry, asOf)),
+    onProblem: (text) => complain("standing", text),
   });
 }

@@ -7,8 +7,16 @@ import { badge, byId, count, fillTable, html, showFigure } from "./dom.js";
 const LISTED = 8;
 /** With no answer for this long, what the page shows is marked as out of date. */
 const FRESH_MS = 3000;
+/** The cluster's faults may be this far behind its verdicts without its saying so: the register's `FRESH_MS`. */
+const TRACKING_LAG_MS = 2000;
 
-let paging = 0;
+let [paging, foundMs] = [0, -Infinity];
+
+/** A verdict or a notice has shown a finding, which the cluster's list of faults may not have yet. */
+export function noteFinding() {
+  foundMs = performance.now();
+  dispatchEvent(new Event("finding"));
+}
 
 /** How many of the listed faults page. */
 export const notePaging = (count) => (paging = count);
@@ -72,17 +80,25 @@ function doubts(status) {
   });
 }
 
-/** Why faults may stand that the cluster doesn't list, by its status alone. */
-export function whyFaultsAreUnknown(status) {
-  if (!status || document.body.classList.contains("out-of-date")) return "the cluster doesn't answer";
-  if (!status.ready) return "the cluster isn't ready to judge changes";
-  return status.faults_may_be_missing ? "not everything has been audited" : "";
+export const BLIND = "the tables of some switches aren't known";
+export const UNMODELLED = "some rules are unmodelled";
+
+/** The reasons why faults may stand that an answer doesn't have, if it was asked for at `askedMs`. */
+export function whyFaultsAreUnknown(status, askedMs) {
+  if (!status || document.body.classList.contains("out-of-date")) return ["the cluster doesn't answer"];
+  if (!status.ready) return ["the cluster isn't ready to judge changes"];
+  return [
+    status.faults_may_be_missing && "not everything has been audited",
+    status.blind_spots.length && BLIND,
+    status.unmodelled_switches && UNMODELLED,
+    askedMs < foundMs + TRACKING_LAG_MS && "a finding has just been told",
+  ].filter(Boolean);
 }
 
-function openFaults(status) {
-  const { open_faults: open, blind_spots: blind, unmodelled_switches: unmodelled } = status;
-  const isWhole = !whyFaultsAreUnknown(status) && !blind.length && !unmodelled;
-  return open !== null && isWhole ? count(open) : open ? `${count(open)} or more` : "not known";
+function showOpenFaults({ status, askedMs }) {
+  const open = status.open_faults;
+  const isWhole = open !== null && !whyFaultsAreUnknown(status, askedMs).length;
+  showFigure("Open faults", isWhole ? count(open) : open ? `${count(open)} or more` : "not known");
 }
 
 function markOutOfDate(since, why) {
@@ -105,11 +121,12 @@ function startAgain() {
 export function startHealth() {
   let [last, problem] = [null, ""];
   const refresh = async () => {
+    const askedMs = performance.now();
     const [status] = await get("status", {}, 8000);
     const before = last?.status ?? status;
     if (nameOfLog(status) !== nameOfLog(before)) return startAgain();
     setLog(status);
-    const now = { status, ms: performance.now(), time: new Date() };
+    const now = { status, askedMs, ms: performance.now(), time: new Date() };
     const rate = last ? (1000 * (status.position - before.position)) / (now.ms - last.ms) : 0;
     [last, problem] = [now, ""];
     document.body.classList.remove("out-of-date");
@@ -118,7 +135,7 @@ export function startHealth() {
     showFigure("Changes a second", count(Math.round(rate)));
     showFigure("Position", count(status.position));
     showFigure("Rules", status.ready ? count(status.rules) : "not known");
-    showFigure("Open faults", openFaults(status));
+    showOpenFaults(now);
     showFigure("Stale", count(status.stale.length));
     showFigure("Held", count(status.held_count));
     const nodes = status.nodes.map((node) => nodeRow(node, status.leader));
@@ -127,6 +144,7 @@ export function startHealth() {
     fillTable(byId("shards"), columns, status.shards.map(shardRow));
     byId("doubts").replaceChildren(...doubts(status).map((line) => html("li", {}, line)));
   };
+  addEventListener("finding", () => showOpenFaults(last));
   keep(1000, refresh, (error) => showHealth(`No answer: ${(problem = error.message)}`, "bad"));
   // A hidden page asks nothing, so the cluster's time to answer starts when it is shown again.
   let shownMs = 0;

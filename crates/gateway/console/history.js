@@ -1,45 +1,47 @@
 // The form that searches the history.
 
-import { search } from "./api.js";
+import { get, search } from "./api.js";
 import { asPlace, badge, byId, count, exactTime, fieldsOf, listRow } from "./dom.js";
-import { review } from "./standing.js";
+import { keepStanding, newsSoFar, track } from "./standing.js";
 import { foundRows } from "./verdicts.js";
 
 const PAGE = 200;
 
 /** The first is the change's own, which knows the others. */
-function rowsOf(entry) {
+function rowsOf(entry, asOf) {
   const [item, ...notices] = foundRows(entry, entry.time ? exactTime(entry.time) : "");
-  return [Object.assign(item, { notices }), ...notices];
+  return [Object.assign(track(item, entry, asOf), { notices }), ...notices];
 }
 
-function redraw(item, entry) {
+function redraw(item, entry, asOf) {
   item.notices.forEach((it) => it.remove());
-  item.replaceWith(...rowsOf(entry));
+  item.replaceWith(...rowsOf(entry, asOf));
 }
 
-/** Returns what the feed calls with its notices. */
+/** A search by result waits for every verdict in its span, so this one ends at the last that has been given. */
+async function judgedOnly(query, stored) {
+  const isTime = !/^\d*$/.test(query.until);
+  const until = isTime ? (await get("cut", { position: query.until }))[0].position : Number(query.until || Infinity);
+  return { ...query, until: Math.min(stored, until) };
+}
+
 export function startHistory(latestStatus) {
   const [form, list, note] = [byId("history"), byId("found"), byId("found-note")];
-  let [searches, listed, unjudged, noticedMeanwhile] = [0, 0, "", null];
-  const heed = (names) => review(list, names, redraw).catch(() => {});
-  const addPage = async (query, isAsked, own) => {
+  let [searches, listed, unjudged, ofSwitch] = [0, 0, "", ""];
+  const addPage = async (asking, isAsked, own) => {
     note.textContent = `Searching.${unjudged}`;
-    noticedMeanwhile = new Set();
-    const page = await search(query).catch((error) => ({ error }));
+    const asOf = newsSoFar();
+    const page = await Promise.resolve(asking).then(async (query) => ({ query, ...(await search(query)) })).catch((error) => ({ error }));
     if (own !== searches) return;
-    const noticed = noticedMeanwhile;
-    noticedMeanwhile = null;
     if (page.error) return (note.textContent = page.error.message);
     list.querySelector(".more")?.remove();
     const found = page.found.filter(isAsked);
     listed += found.length;
-    list.append(...found.flatMap(rowsOf));
-    heed(noticed);
+    list.append(...found.flatMap((it) => rowsOf(it, asOf)));
     const start = page.retained_from ? ` The history starts at position ${count(page.retained_from)}.` : "";
     note.textContent = `${count(listed)} found${page.next ? " so far" : ""}.${start}${unjudged}`;
     if (!page.next) return;
-    const more = () => addPage({ ...query, cursor: page.next }, isAsked, ++searches);
+    const more = () => addPage({ ...page.query, cursor: page.next }, isAsked, ++searches);
     list.appendChild(listRow(badge("more", "doubt"), "List earlier ones", "", more)).className = "more";
   };
   form.onsubmit = (event) => {
@@ -53,18 +55,15 @@ export function startHistory(latestStatus) {
       if (query.turned_down && /^\d+$/.test(query[bound])) [span[bound], query[bound]] = [Number(query[bound]), ""];
     }
     if (query.until.endsWith("Z") && new Date(query.until) > Date.now()) query.until = "";
-    // A search by result waits for every verdict in its span, and none comes while the cluster isn't ready.
+    // No verdict comes while the cluster isn't ready.
     const { ready, stored, position } = latestStatus() ?? {};
-    const wouldWait = query.result && !ready && stored < position;
-    unjudged = wouldWait ? ` Changes after position ${count(stored)} have no verdict yet.` : "";
-    if (wouldWait && /^\d*$/.test(query.until)) query.until = Math.min(stored, query.until || Infinity);
+    const wouldWait = query.result && ready === false;
+    unjudged = wouldWait && stored < position ? ` Changes after position ${count(stored)} have no verdict yet.` : "";
     list.replaceChildren();
-    listed = 0;
-    addPage(query, (it) => span.from <= it.position && it.position <= span.until, ++searches);
+    [listed, ofSwitch] = [0, query.switch];
+    const isAsked = (it) => span.from <= it.position && it.position <= span.until;
+    addPage(wouldWait ? judgedOnly(query, stored) : query, isAsked, ++searches);
   };
-  return (names, hasSkipped) => {
-    names.forEach((it) => noticedMeanwhile?.add(it));
-    if (hasSkipped && listed) note.textContent = "Out of date: there may be late findings since. Search again.";
-    if (names.size) heed(names);
-  };
+  const onProblem = (text) => (byId("found-problem").textContent = text);
+  keepStanding(list, latestStatus, { redraw, query: () => ({ switch: ofSwitch }), onProblem });
 }

@@ -8,7 +8,8 @@ import { startWaits } from "./waits.js";
 
 startWaits();
 const latestStatus = startHealth();
-startFeed(latestStatus, startHistory(latestStatus));
+startFeed(latestStatus);
+startHistory(latestStatus);
 startFaults(latestStatus);
 startTrace();
 showAddressed();

@@ -1,5 +1,6 @@
 // The panel that shows one verdict, fault or trace: its facts, and a witness's drawing and hops.
 
+import { sleep } from "./api.js";
 import { badge, byId, count, fillTable, html, words } from "./dom.js";
 import { drawPaths } from "./drawing.js";
 import { drawOverview } from "./overview.js";
@@ -7,6 +8,7 @@ import { topology } from "./topology.js";
 
 /** More choices than this go in a menu. */
 const MOST_BUTTONS = 8;
+const RETRY_MS = 2000;
 const PROMPT = byId("witness-title").textContent;
 
 let [showings, retrace, chosen, noteChosen] = [0, null, null, null];
@@ -51,14 +53,33 @@ async function showWitness(witness, state) {
     ["Destinations", addresses?.join(", ")],
     ["Look first at", blame],
   ]);
-  const [first] = paths[0].hops;
-  byId("retrace").hidden = !kind;
+  const first = paths[0]?.hops[0];
+  byId("retrace").hidden = !kind || !first;
   byId("retrace").onclick = () => retrace({ switch: first.switch, port: first.in, ...header, ...state, intent, ends: paths.at(-1).end });
   const columns = ["Hop", "Switch", "Seq", "In", "Rewritten to", "Rule", "Out", "End"];
-  fillTable(byId("hops"), columns, hopRows(paths));
-  const network = await topology();
-  if (showing !== showings) return;
+  fillTable(byId("hops"), first ? columns : [], hopRows(paths));
+  const lack = witness.problem ? `couldn't be fetched: ${witness.problem}` : "are no longer kept";
+  clearDrawing(first ? "" : `Its paths ${lack}.`);
+  while (first && showing === showings) {
+    const network = await topology().catch((error) => ({ error }));
+    if (showing !== showings) return;
+    if (!network.error) return draw(paths, network);
+    clearDrawing(`There is no drawing, since the network couldn't be fetched: ${network.error.message}.`);
+    await sleep(RETRY_MS);
+  }
+}
+
+function clearDrawing(problem) {
+  byId("drawing").replaceChildren();
+  byId("overview").hidden = true;
+  byId("overview-note").textContent = "";
+  byId("drawing-problem").textContent = problem;
+}
+
+function draw(paths, network) {
+  clearDrawing("");
   drawPaths(byId("drawing"), paths, network);
+  byId("overview").hidden = false;
   byId("overview-note").textContent = drawOverview(byId("overview"), paths, network);
 }
 
@@ -87,9 +108,8 @@ export function showHeading(title, [word, tone], facts = []) {
 }
 
 /** Shows the witness that the address names, or else the first, and offers the others. `state` says where to trace them again. */
-export function showWitnesses(all, state, mayScroll = true) {
-  const witnesses = all.filter((it) => it.paths.length);
-  const choose = (index) => showWitness(witnesses[index], state).catch(() => {});
+export function showWitnesses(witnesses, state, mayScroll = true) {
+  const choose = (index) => showWitness(witnesses[index], state);
   const names = witnesses.map((it) => it.name ?? [words(it.kind), it.intent].filter(Boolean).join(" "));
   const first = witnesses[chosen()] ? chosen() : 0;
   const onChoose = (index) => {
@@ -98,7 +118,7 @@ export function showWitnesses(all, state, mayScroll = true) {
   };
   byId("witness-choices").replaceChildren(...choices(names, first, onChoose));
   byId("witness-paths").hidden = !witnesses.length;
-  byId("drawing").replaceChildren();
+  clearDrawing("");
   showings++;
   if (witnesses.length) choose(first);
   const { top } = byId("witness").getBoundingClientRect();

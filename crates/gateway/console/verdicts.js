@@ -4,9 +4,9 @@ import { onShow, show } from "./address.js";
 import { get, search, sleep } from "./api.js";
 import { badge, count, exactTime, html, listRow, words } from "./dom.js";
 import { showHeading, showWitnesses } from "./panel.js";
-import { mark } from "./standing.js";
 
 const REFRESH_MS = 2000;
+const GONE = "The cluster doesn't have this, or no longer does.";
 const TONES = { safe: "good", expected: "doubt", unknown: "doubt", unsafe: "bad" };
 
 /** A line of the history has the cluster's word on its verdict and all its notices. One of a watch is only a verdict. */
@@ -19,14 +19,22 @@ function label(entry) {
   if (entry.audit) return ["touches a fault", entry.expected ? "doubt" : "bad"];
   if (entry.late) return ["late finding", entry.expected ? "doubt" : "bad"];
   if (entry.withdrawn) return entry.expired ? ["expired", "doubt"] : ["withdrawn", "good"];
-  if (!entry.result) return ["unchecked", "doubt"];
+  if (!entry.result) return ["notice", "doubt"];
   if (entry.turned_down) return ["turned down", "bad"];
   const standing = standingOf(entry);
   const word = standing === entry.result ? standing : { unsafe: "unsafe later", unknown: "unchecked" }[standing];
   return [word ?? standing, TONES[standing]];
 }
 
-const nameOf = (entry) => (entry.switch ? `${entry.switch}${entry.seq ? ` seq ${entry.seq}` : ""}` : "An edit");
+function nameOf(entry) {
+  if (entry.switch) return `${entry.switch}${entry.seq ? ` seq ${entry.seq}` : ""}`;
+  if (!entry.result) return entry.edit ? `The change at position ${count(entry.edit)}` : "A change";
+  return entry.sets_intents || entry.detail === "new intents" ? "New intents" : "An edit";
+}
+
+/** What an `unchecked` notice says. */
+const lackOf = ({ result, unchecked, others }) =>
+  !result && unchecked && `${others ? `it and ${count(others)} more ` : ""}couldn't be judged in full`;
 
 /** One change may have notices of several sorts at one position. */
 const sortOf = (entry) => (entry.result ? undefined : entry.late ? "late" : entry.withdrawn ? "withdrawn" : "unchecked");
@@ -44,17 +52,18 @@ function open(entry) {
 
 export function verdictRow(entry, note = count(entry.position)) {
   const kinds = [...new Set(witnessesOf(entry).map((it) => words(it.kind)))].join(", ");
-  const what = [nameOf(entry), entry.reason && words(entry.reason), kinds].filter(Boolean).join(": ");
+  const what = [nameOf(entry), entry.reason && words(entry.reason), kinds, lackOf(entry)].filter(Boolean).join(": ");
   const [word, tone] = label(entry);
   const item = listRow(badge(word, tone), what, note, () => open(entry));
   item.classList.toggle("safe", word === "safe");
-  return mark(item, entry);
+  item.dataset.position = entry.position;
+  return item;
 }
 
 /** A found change's late findings and other notices, as a watch has them. */
-function noticesOf({ late_findings = [], notices = [], switch: name, seq }) {
+export function noticesOf({ late_findings = [], notices = [], switch: name, seq, position }) {
   const all = [...late_findings.map((it) => ({ ...it, late: true })), ...notices];
-  return all.map((it) => ({ ...it, switch: name, seq }));
+  return all.map((it) => ({ ...it, switch: name, seq, edit: name ? undefined : position }));
 }
 
 /** A change that a search has found, and then its notices. */
@@ -80,11 +89,16 @@ function stateOf({ turned_down, late, audit, position, late_index }) {
   return turned_down ? { turned_down } : late && !audit ? { late_finding: position, late_index } : { position };
 }
 
-function showFacts(entry) {
+/** `problem` is why the cluster couldn't be asked for it again. */
+function showFacts(entry, problem) {
   const { left_out } = entry;
   const listed = [...(entry.edits ?? []), ...(entry.ops ?? [])].map((it) => JSON.stringify(it));
-  const [word, tone] = label(entry);
+  const [word, tone] = problem && label(entry)[1] === "good" ? ["unconfirmed", "doubt"] : label(entry);
+  const runs = entry.other_positions?.map((run) => [...new Set(run)].map(count).join(" to "));
   showHeading(titleOf(entry), [word, tone], [
+    ["Out of date", problem],
+    ["Notice", lackOf(entry)],
+    ["The others", runs && `At positions ${runs.join("; ")}`],
     ["Time", entry.time && `${exactTime(entry.time)} (${entry.time})`],
     ["Sender", entry.sender],
     ["Result", word !== entry.result && entry.result],
@@ -100,16 +114,16 @@ function showFacts(entry) {
 }
 
 function showEntry(entry) {
-  if (!entry) throw new Error("The cluster doesn't have this, or no longer does.");
+  if (!entry) throw new Error(GONE);
   showFacts(entry);
   showWitnesses(witnessesOf(entry), stateOf(entry));
 }
 
 const isOf = (fields) => (entry) => !fields.seq || (entry.switch === fields.switch && `${entry.seq}` === fields.seq);
 
-async function findVerdict(fields) {
+async function findVerdict(fields, patienceMs) {
   const [at, turned_down] = [fields.turned_down ?? fields.position, "turned_down" in fields];
-  const { found } = await search({ from: at, until: at, switch: fields.switch, turned_down, limit: 10_000 });
+  const { found } = await search({ from: at, until: at, switch: fields.switch, turned_down, limit: 10_000 }, patienceMs);
   if (fields.time && found.some((it) => it.time !== fields.time)) {
     throw new Error("This link names a turned-down change, which a restore has since lost.");
   }
@@ -118,21 +132,26 @@ async function findVerdict(fields) {
 
 /** A notice about a recorded change may come at any time. */
 onShow("verdict", async (fields, isWanted) => {
-  let shown = await findVerdict(fields);
+  let [shown, problem] = [await findVerdict(fields), ""];
   if (isWanted()) showEntry(shown);
   while (isWanted() && !shown.turned_down) {
     await sleep(REFRESH_MS);
-    const entry = isWanted() && !document.hidden && (await findVerdict(fields).catch(() => null));
+    if (!isWanted() || document.hidden) continue;
+    const asked = findVerdict(fields, 8000).then((it) => (it ? [it, ""] : [shown, GONE]));
+    const [entry, trouble] = await asked.catch((error) => [shown, error.message]);
     // Drawing the same text again would undo a selection in it.
-    if (!entry || !isWanted() || JSON.stringify(entry) === JSON.stringify(shown)) continue;
-    (entry.result === shown.result ? showFacts : showEntry)(entry);
-    shown = entry;
+    if (!isWanted() || JSON.stringify([entry, trouble]) === JSON.stringify([shown, problem])) continue;
+    if (entry.result === shown.result) showFacts(entry, trouble);
+    else showEntry(entry);
+    [shown, problem] = [entry, trouble];
   }
 });
 
 onShow("notice", async (fields, isWanted) => {
   const query = { from: fields.position, until: fields.position, safe_per_second: 0 };
   const entries = await get("watch", query, 5000);
-  const notice = entries.filter((it) => !it.result && (fields.sort ?? sortOf(it)) === sortOf(it)).findLast(isOf(fields));
+  const ofTheSort = entries.filter((it) => !it.result && (fields.sort ?? sortOf(it)) === sortOf(it));
+  // A change that a notice only counts among its `others` has no line of its own.
+  const notice = ofTheSort.findLast(isOf(fields)) ?? ofTheSort.findLast((it) => it.others);
   if (isWanted()) showEntry(notice && { ...notice, late_index: entries.filter((it) => it.late).indexOf(notice) });
 });
