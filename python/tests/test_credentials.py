@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from browser import browsing, trust_and_hold
+from browser import Page, browsing, trust_and_hold
 from conftest import HOPCHECK, Cluster, call, eventually, route
 
 from hopcheck import Change, Client, Rejected, Unreachable
@@ -167,26 +167,40 @@ def test_a_revoked_gateway_is_left_for_another_and_nothing_is_sent_to_its_creden
     assert first_bytes == {b"\x16"}
 
 
+@contextlib.contextmanager
+def browsing_as(secured: Cluster, holder: str, home: Path) -> Iterator[Page]:
+    held = credential(secured, holder)
+    trust_and_hold(home, held.with_name("authority.crt"), held)
+    # Another test revokes the first gateway.
+    origin = f"https://{secured.gateways[1]}"
+    any_certificate: dict[str, object] = {f"{origin},*": {"setting": {"filters": [{}]}}}
+    settings = {"profile.content_settings.exceptions.auto_select_certificate": any_certificate}
+    with browsing(home, settings) as page:
+        page.browser.get(origin)
+        yield page
+
+
 def test_a_browser_with_a_credential_finds_changes_by_their_sender(
     secured: Cluster, tmp_path: Path
 ) -> None:
     with Client(secured.server, credential=credential(secured, "racks")) as racks:
         seq = racks.next_seq("tor2")
         racks.submit([{"switch": "tor2", "seq": seq, "ops": []}])
-    reader = credential(secured, "reader")
-    trust_and_hold(tmp_path, reader.with_name("authority.crt"), reader)
-    # Another test revokes the first gateway.
-    origin = f"https://{secured.gateways[1]}"
-    any_certificate: dict[str, object] = {f"{origin},*": {"setting": {"filters": [{}]}}}
-    settings = {"profile.content_settings.exceptions.auto_select_certificate": any_certificate}
-    with browsing(tmp_path, settings) as page:
-        page.browser.get(origin)
+    with browsing_as(secured, "reader", tmp_path) as page:
         page.type("history", sender="reader\n")
         page.shows("#found-note", "0 found")
         page.type("history", sender="racks\n")
         page.shows("#found li", f"tor2 seq {seq}")
         page.click("#found button")
         page.shows("#facts", "Senderracks")
+
+
+def test_a_browser_that_may_not_search_the_history_says_what_it_lacks(
+    secured: Cluster, tmp_path: Path
+) -> None:
+    secured.run("certs", *CONFIG, "--client", "router", "--switches", "tor1", "--own-rules-only")
+    with browsing_as(secured, "router", tmp_path) as page:
+        page.shows("#feed-problem", "Turned-down changes aren't listed: this credential may read")
 
 
 def test_the_credential_is_read_only_once(secured: Cluster, tmp_path: Path) -> None:

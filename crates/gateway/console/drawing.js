@@ -4,7 +4,7 @@
 import { svg, words } from "./dom.js";
 
 const [ROW, BOX_HEIGHT, GAP, MARGIN, LETTER] = [78, 26, 46, 50, 7];
-const LEAST_COLUMN = 60;
+const [LEAST_COLUMN, WIDEST_TARGET] = [60, 120];
 const MOST_STUBS = 7;
 /** A long path through a mesh is folded into lines of this many switches. */
 const LINE = 7;
@@ -38,6 +38,13 @@ function rim(box, towards) {
   const [dx, dy] = [towards.x - box.x, towards.y - box.y];
   const share = Math.min((box.width / 2 + 3) / Math.abs(dx), (BOX_HEIGHT / 2 + 3) / Math.abs(dy));
   return { x: box.x + dx * share, y: box.y + dy * share };
+}
+
+/** The part of a box that an arrow joins. One to the middle of a long box would pass behind it. */
+function nearEnd(box, other) {
+  const width = Math.min(box.width, WIDEST_TARGET);
+  const slack = (box.width - width) / 2;
+  return { ...box, width, x: box.x + Math.max(-slack, Math.min(slack, other.x - box.x)) };
 }
 
 /** An arrow that bends to its left, so that the two directions of a link lie apart. */
@@ -91,7 +98,7 @@ export function drawPaths(picture, paths, network) {
       if (from === to) return;
       const key = JSON.stringify([from.name, to.name]);
       taken.set(key, (taken.get(key) ?? 0) + 1);
-      arrows.push(arrow(from, to, index + 1, toneOf(end), 34 * taken.get(key) - 10));
+      arrows.push(arrow(nearEnd(from, to), nearEnd(to, from), index + 1, toneOf(end), 34 * taken.get(key) - 10));
     });
   }
   const all = [...boxes.values()];
