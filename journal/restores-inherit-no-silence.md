@@ -26,6 +26,9 @@ Nine rows of the known issues came from that, and each of the last three rounds 
 
 **Wrong guesses.** At first only debts that were due were inherited. But one that an expected change holds back is a reason to page later, and a test of 0.8.0 showed the miss.
 Records of 0.7.0 name no log, and their sweep's time was taken to tell whether a restore had come since. One that was just made from 0.6.0's blobs has no time, so an old restore looked new, and a firing alert ended. The archives' test found that. The outbox's generation decides now.
+A waiting sample was first released when the switches of its witness had resynced. The fuzzer of `operator9` then saw a page for half a second: the resync had mended that path, and the header was still lost on another stale switch. So each look walks the known tables.
+
+**Checks.** `finds/operator9/restore-rows.py` has five of the rows with real processes. Each shows on 0.8.0, and none does now.
 
 ## A stale switch that catches up
 

@@ -8,9 +8,10 @@ use hopcheck_cluster::message::{BlindCause, BlindSpot};
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Head, Ledger};
 use hopcheck_model::{
-    End, Header, Hook, Kind, Match, Name, Op, Position, Prefix, Reason, Row, Scope, SwitchId,
+    Header, Hook, Kind, Match, Name, Network, Op, Position, Prefix, Reason, Row, Scope, SwitchId,
     Unmodelled,
 };
+use hopcheck_oracle::Oracle;
 
 use super::sample::Sample;
 use super::{Conditions, Pages};
@@ -152,44 +153,54 @@ impl Pages {
         let restored = self.blindness.restored().cloned().unwrap_or_else(all);
         let probes = Vec::from_iter(samples.iter().map(|it| Probe::of(&it.fault.witness)));
         let mut known = tables_for(ledger, at, &probes)?;
-        let mut entries = Vec::new();
-        for (id, switch) in network.switches() {
-            match restored.contains(&switch.name) {
-                true => known.load(id, &[Op::Clear]),
-                false => entries.extend(
-                    (!switch.transit || switch.edge_ports().next().is_some()).then_some(id),
-                ),
+        restored
+            .iter()
+            .filter_map(|it| network.switch_id(it))
+            .for_each(|it| known.load(it, &[Op::Clear]));
+        for sample in samples {
+            if !shows_on(&known, sample, &restored, &network) {
+                let hops = sample.fault.witness.hops().map(|it| &it.switch);
+                let own = Vec::from_iter(hops.filter(|&it| restored.contains(it)).cloned());
+                // Its paths may be outdated, or not have been stored.
+                sample.awaited.extend(restored.first().filter(|_| own.is_empty()).cloned());
+                sample.awaited.extend(own);
             }
         }
-        for sample in samples {
-            let witness = &sample.fault.witness;
-            let hops = witness.paths.iter().flat_map(|it| match it.end {
-                End::Loop if witness.kind == Kind::Loop => it.cycle(),
-                _ => &it.hops,
-            });
-            let mut own =
-                BTreeSet::from_iter(hops.map(|it| &it.switch).filter(|&it| restored.contains(it)));
-            // A stored witness has no paths.
-            own.extend(restored.first().filter(|_| witness.paths.is_empty()));
-            let header = sample.header().resolve(&network);
-            let header = header.filter(|_| witness.kind == Kind::BlackHole && !own.is_empty());
-            // Its witness is only one of the ways into a black hole.
-            let has_a_known_way = header.is_some_and(|header| {
-                let last = witness.hops().last().and_then(|it| network.switch_id(&it.switch));
-                let is_owed =
-                    sample.is_lost_everywhere() || sample.is_listed && !sample.steps.is_empty();
-                let must_cross = witness.finding == Some(Row::DeadEnd) && !is_owed;
-                let from = entries.iter().copied().filter(|&it| !must_cross || Some(it) != last);
-                known.ends_from(&header, &Vec::from_iter(from)).into_iter().any(|(switch, end)| {
-                    end.is_lost()
-                        && !restored.contains(network.switch_name(switch))
-                        && (is_owed || Some(switch) == last)
-                })
-            });
-            let own = Vec::from_iter(own.into_iter().filter(|_| !has_a_known_way).cloned());
-            sample.awaited.extend(own);
-        }
         Ok(())
+    }
+}
+
+/// Whether a sample's fault shows on the `known` tables, in which the `restored` switches have no rules.
+/// Its witness is only one of the ways into it.
+fn shows_on(known: &Oracle, sample: &Sample, restored: &BTreeSet<Name>, network: &Network) -> bool {
+    let witness = &sample.fault.witness;
+    let Some(header) = sample.header().resolve(network) else { return false };
+    let switches = network.switches().filter(|(_, it)| !restored.contains(&it.name));
+    match witness.kind {
+        // A switch with no rules would break it.
+        Kind::Intent => {
+            !witness.paths.is_empty() && witness.hops().all(|it| !restored.contains(&it.switch))
+        }
+        Kind::Loop | Kind::Inconsistent => {
+            let found = known.findings_from(&header, &Vec::from_iter(switches.map(|it| it.0)));
+            found.is_none_or(|all| all.iter().any(|it| it.kind == witness.kind))
+        }
+        Kind::BlackHole => {
+            let last = witness.hops().last().and_then(|it| network.switch_id(&it.switch));
+            let is_owed =
+                sample.is_lost_everywhere() || sample.is_listed && !sample.steps.is_empty();
+            let must_cross = witness.finding == Some(Row::DeadEnd) && !is_owed;
+            let entries = switches.filter(|&(id, it)| {
+                (!it.transit || it.edge_ports().next().is_some())
+                    && !(must_cross && Some(id) == last)
+            });
+            let ends = known.ends_from(&header, &Vec::from_iter(entries.map(|it| it.0)));
+            ends.into_iter().any(|(switch, end)| {
+                end.is_lost()
+                    && !restored.contains(network.switch_name(switch))
+                    && (is_owed || Some(switch) == last)
+            })
+        }
     }
 }
 

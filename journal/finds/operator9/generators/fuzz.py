@@ -30,7 +30,7 @@ c.must("alerts","--webhook",AM_URL,"--webhook",PLAIN_URL,"--after","1s"); c.must
 st={k:"ok" for k in KS}; st[5]="never"; exp=set(); since={}; waived={}
 pend={}; filt=set()
 def FO(k,on): return {"op":"set_filter","id":f"f{k}","priority":10,"match":{"dst":P(k)},"action":"discard"} if on else {"op":"delete_filter","id":f"f{k}"}
-def resync(s): c.must("submit","-",lines=[w.line(s,resync=True,ops=[{"op":"clear"}]+[op(d,a) for d,a in w.tables[s].items()]+[FO(k,1) for k in filt if s=="leaf1"])],allow=(0,1,3),seconds=60)
+def resync(s): c.must("submit","-",lines=[w.line(s,resync=True,time_us=int(time.time()*1e6),ops=[{"op":"clear"}]+[op(d,a) for d,a in w.tables[s].items()]+[FO(k,1) for k in filt if s=="leaf1"])],allow=(0,1,3),seconds=60)
 def gate():
     free=[k for k in KS[:4] if k not in pend and k not in filt and st[k] in("ok","null1","loop","miss") and (st[k]=="ok" or k not in waived) and k not in exp]
     if not free: return
@@ -152,7 +152,7 @@ for i in range(N):
             log(o,on); c.must("log","recover","--config","cluster.toml","--name",on,"--give-up",",".join(n for n in c.logs if n!=on))
         if "d" in mode and R.random()<.6:
             stable=False; k=R.choice(KS[:4])
-            if k not in exp and k not in filt:
+            if k not in exp and k not in filt and k not in pend:
                 name=R.choice([s for s in STATES if s!=st[k]]) if st[k]=="ok" else "ok"; log(" dark",k,name); st[k]=name
                 for s in SW:
                     w.tables[s].pop(P(k),None)

@@ -215,6 +215,25 @@ fn a_route_of_the_backup_into_a_dead_end_pages_only_once_it_is_confirmed() {
 }
 
 #[test]
+fn a_resync_that_mends_one_fault_of_the_backups_tables_pages_no_other() {
+    let real = after(&[]);
+    let mut order = SWITCHES;
+    for seed in 0..12 {
+        order.shuffle(&mut StdRng::seed_from_u64(seed));
+        let scene = &mut restore(Scene::new(Default::default()), &real);
+        for switch in order {
+            resync(scene, switch, &real);
+            // It may be looked at before the next sweep.
+            for is_overtaxed in [true, true, false, false, false] {
+                scene.leader.is_overtaxed = is_overtaxed;
+                scene.round();
+                assert_eq!(named(scene), BTreeSet::new(), "after {switch} of {order:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn one_known_way_into_a_fault_is_enough_for_its_page() {
     let dst = "10.9.9.0/24";
     let history = || {
@@ -351,6 +370,12 @@ fn restore_at_random(seed: u64) {
     let judge = |index: usize| match last(index).map(|at| (events[at].1, at < kept)) {
         None | Some((Deliver, _) | (Drain | Retire, true)) => Some(false),
         Some((Retire, false)) => None,
+        // The backup may expect the very same.
+        Some((Drain, false))
+            if events[..kept].iter().rfind(|it| it.0 == index) == Some(&(index, Drain)) =>
+        {
+            None
+        }
         Some(_) => Some(true),
     };
 
@@ -374,6 +399,8 @@ fn restore_at_random(seed: u64) {
                 scene.round();
                 let named = named(scene);
                 for (index, dst) in prefixes.into_iter().enumerate() {
+                    let may_page = judge(index) != Some(false) || self::named(&older).contains(dst);
+                    assert!(may_page || !named.contains(dst), "seed {seed}: {dst} pages");
                     let is_real = judge(index) == Some(true) && self::named(&lost).contains(dst);
                     assert!(
                         !(is_real && is_heard) || named.contains(dst),
