@@ -142,7 +142,7 @@ impl Auditor<'_> {
         let (all, mut too_complex) = (audit.faults, audit.too_complex);
         let mut excuses = Excuses { common: self.agenda.waivers.to_vec(), ..Excuses::default() };
         for fault in &all {
-            let accepted = self.excuses.covering(fault).flat_map(|it| it.matches_in(&part));
+            let accepted = self.excuses.matches(fault, &part).into_iter();
             let unwanted = self.unwanted_at(fault).map(MatchExcept::from);
             excuses.insert(&fault.cause, accepted.chain(unwanted));
         }

@@ -155,6 +155,12 @@ impl<'a> BySite<'a> {
         let own = sites.filter_map(|it| self.0.get(&it)).flatten();
         own.filter(|it| it.covers(&fault.cause)).flat_map(|it| &it.headers)
     }
+
+    /// The same in a part, as few matches. Several excuses may each have scattered classes of one prefix.
+    pub fn matches(&self, fault: &Fault, part: &Scope) -> Vec<MatchExcept> {
+        let all = joined(self.covering(fault).cloned());
+        headers_of(all).flat_map(|it| it.matches_in(part)).collect()
+    }
 }
 
 fn headers_of(extent: Extent) -> impl Iterator<Item = Headers> {
@@ -206,22 +212,23 @@ pub(super) fn add_audited(all: &mut Vec<Excuse>, mut new: Excuse) {
 
 /// Leaves one for any terms, with one part for each set of other fields, and none that is empty.
 pub(super) fn tidy(all: &mut Vec<Excuse>) {
-    let mut alike = BTreeMap::<Terms, BTreeMap<MatchExcept, Vec<Scope>>>::new();
-    for Excuse { terms, headers } in all.drain(..) {
-        let own = alike.entry(terms).or_default();
-        for Headers { matching, within, except } in headers {
-            // The scope says it all, unless the mask has gaps.
-            let dst = matching.dst.filter(|it| it.as_prefix().is_none());
-            let fields = MatchExcept { matching: Match { vrf: None, dst, ..matching }, except };
-            if !within.ranges().is_empty() {
-                own.entry(fields).or_default().push(within);
-            }
+    let mut alike = BTreeMap::<Terms, Vec<Headers>>::new();
+    all.drain(..).for_each(|it| alike.entry(it.terms).or_default().extend(it.headers));
+    let tidied = alike.into_iter().map(|(terms, headers)| Excuse::new(terms, joined(headers)));
+    all.extend(tidied.filter(|it| !it.headers.is_empty()));
+}
+
+fn joined(all: impl IntoIterator<Item = Headers>) -> Extent {
+    let mut alike = BTreeMap::<MatchExcept, Vec<Scope>>::new();
+    for Headers { matching, within, except } in all {
+        // The scope says it all, unless the mask has gaps.
+        let dst = matching.dst.filter(|it| it.as_prefix().is_none());
+        let fields = MatchExcept { matching: Match { vrf: None, dst, ..matching }, except };
+        if !within.ranges().is_empty() {
+            alike.entry(fields).or_default().push(within);
         }
     }
-    let joined = alike.into_iter().filter(|it| !it.1.is_empty()).map(|(terms, parts)| {
-        Excuse::new(terms, parts.into_iter().map(|(fields, all)| (fields, union(&all))).collect())
-    });
-    all.extend(joined);
+    alike.into_iter().map(|(fields, all)| (fields, union(&all))).collect()
 }
 
 impl Excuses {
