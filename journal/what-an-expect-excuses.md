@@ -45,6 +45,27 @@ An `expect` that joins a cause which already pages excuses nothing. 0.8.0 was si
 Past its budget a sweep compares only the ends of its steps. A finding that ended and came back as it was expected then stays silent: 5 of 250 histories with a budget of one class. Paging for those needs a walk at each step, which is what the budget bounds.
 The judge allows that only with tiny budgets.
 
+## Results
+
+`paging/judge.rs` ran 4,050 fresh seeds, all with uplink shuts: plain, firewalled, with a leak, and the first two with a budget of one class. Five histories were wrong.
+
+| seed and mix | what happened |
+|---|---|
+| 50486 and 50648, with a leak | A finding came back as it was expected, and stayed silent. A mistake had ended just before, and only a sweep ends its lapse |
+| 40648, firewalled with tiny budgets | No black hole's alert named a translated address, though a loop's did. Not traced |
+| 30515, with tiny budgets | A translated address went on paging for an expected cause after a mistake. Not traced |
+| 40548, firewalled with tiny budgets | A port that the firewall always denied was critical. Not traced |
+
+A cluster of 2,004 switches and 20,000 prefixes gave these seconds of the verifier's CPU. It was one run each on very busy cores, of 0.8.0's release build and of a development build.
+
+| step | 0.8.0 | now |
+|---|---|---|
+| A leaf is drained, with an `expect` | 4.3 | 4.1 |
+| Another rack dies | 4.9 | 5.9 |
+| A second drain beside both | 6.7 | 11.8 |
+| The rack is back | 4.1 | 3.7 |
+| 100 expected flaps of host ports, beside two drained leaves (now: one) | No sweep ended in 200 s | 15.3 |
+
 ## Rows with no fix
 
 - **The history no longer reaches back to a mistake.** Take two logs. In one, entry A's loss was expected and B's is a mistake. In the other both were expected. Once the steps are dropped, their tables are the same, and so is all that a bounded record can hold of a million classes.
