@@ -192,14 +192,15 @@ impl Retirements {
 impl Debts {
     /// Owes what is inherited and not retired, unless it does so already.
     pub(crate) fn inherit(&mut self, all: &[Inherited], retired: &Retirements, network: &Network) {
-        let mut known = BTreeMap::<Demand, RangeMap<()>>::new();
+        let mut known = BTreeMap::<(Demand, _), RangeMap<()>>::new();
+        let headers_of = |it: &Owed| (it.demand.clone(), it.except.clone());
         let note = |known: &mut BTreeMap<_, RangeMap<()>>, owed: &Owed| {
-            let own = known.entry(owed.demand.clone()).or_default();
+            let own = known.entry(headers_of(owed)).or_default();
             owed.parts.iter().for_each(|it| own.insert(it.range(), ()));
         };
         self.owed.iter().filter(|it| it.is_due()).for_each(|it| note(&mut known, it));
         for (owed, has_paged) in retired.divide(all, network).0 {
-            let alike = known.iter().filter(|it| has_paged || *it.0 == owed.demand);
+            let alike = known.iter().filter(|it| has_paged || *it.0 == headers_of(&owed));
             let alike =
                 alike.flat_map(|(_, own)| owed.parts.iter().flat_map(|it| own.within(it.range())));
             let new = owed.within(&difference(&owed.scope(), &alike.map(|it| it.0).collect()));

@@ -295,7 +295,6 @@ impl Ender<'_> {
                 (!it.is_a_route && (yields || it.condition.is_some())).then_some(None)
             });
             self.may_end(range, Fields::ALL, &debt);
-            self.note_retired(range);
         }
     }
 
