@@ -109,17 +109,23 @@ impl Auditor<'_> {
         let mut causes = self.list(&rest).unexcused;
         let plain =
             Vec::from_iter(deliveries.values().map(|it| self.list(&scope_of(it)).unexcused));
-        let fragile = Headers::new(Match::ANY, claims.fragile.clone());
-        let wanted =
-            deliveries.values().flatten().flat_map(|&it| owed[it].headers().matches_in(scope));
-        let wanted = wanted.chain(fragile.matches_in(scope)).chain(claims.fragile_matches.clone());
-        let wanted = Vec::from_iter(wanted);
-        if !wanted.is_empty() {
-            stand_in::want(self.engine, wanted);
+        // What may never have worked is no part of a debt's outage.
+        let owed_headers = deliveries.values().flatten().map(|&it| owed[it].headers());
+        let owed_headers = owed_headers.chain(self.agenda.fenced.iter().cloned());
+        let mut wanted = Vec::from_iter(owed_headers.flat_map(|it| it.matches_in(scope)));
+        if !deliveries.is_empty() {
+            stand_in::want(self.engine, wanted.clone());
         }
         for (debts, plain) in deliveries.values().zip(plain) {
             let listing = self.list(&scope_of(debts));
             self.report(debts, &plain, listing.unexcused);
+        }
+        wanted.extend(Headers::new(Match::ANY, claims.fragile.clone()).matches_in(scope));
+        wanted.extend(claims.fragile_matches.iter().cloned());
+        wanted.sort_unstable();
+        wanted.dedup();
+        if !wanted.is_empty() {
+            stand_in::want(self.engine, wanted);
         }
         self.list_fragile(&rest, &mut causes);
         self.list_growth(&rest, &causes);

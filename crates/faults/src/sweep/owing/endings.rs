@@ -152,6 +152,9 @@ impl Ender<'_> {
         for (part, expected) in self.expected.within(range) {
             let (meant, rest) = self.account.sets.split(fields, expected);
             if !rest.is_empty() {
+                // An expected shut may not have ended these after all.
+                let is_a_guess = |it: &Debt| !it.is_firm && !it.shut.is_empty();
+                self.account.alter(part, rest, |it| is_a_guess(it).then_some(None));
                 self.account.owe_the_rest(part, rest, debt);
             }
             if !meant.is_empty() {

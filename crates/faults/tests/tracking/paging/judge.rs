@@ -381,3 +381,14 @@ fn a_rewritten_address_pages_beside_a_firewalled_rack() {
         check(seed, FIREWALLED).unwrap();
     }
 }
+
+#[test]
+fn a_port_that_was_retired_is_no_part_of_a_later_outage() {
+    check(13073, Mix { has_a_leak: true, has_uplink_shuts: true, ..PLAIN }).unwrap();
+}
+
+#[test]
+fn an_expected_shut_past_the_budget_hides_no_later_outage() {
+    check(17171, Mix { has_uplink_shuts: true, is_starved: true, is_unsure: true, ..FIREWALLED })
+        .unwrap();
+}
