@@ -37,7 +37,7 @@ So the newest debt of a header that is still undelivered is that of its last del
 | Past the budget? | Queue the destinations with their position, as proposed. Or owe what may have been delivered, and warn | The second. A queue needs the debts, verdicts, waivers and retractions as of that position, and has to page or be silent meanwhile anyway. It was not built |
 
 When half of a replay's visits are gone, it compares the two sweeps' snapshots, and drops the destinations that are delivered as before. Past all of them, a translation, a tunnel or a firewalled claim that now has a loss is owed, with `HopcheckUnchecked`.
-That can page needlessly until the address is delivered or waived. With one visit for each sweep, 27 of 120 histories had such a page, and none had a silence before it.
+That can page needlessly until the address is delivered or waived. With one visit for each sweep, 27 of 120 histories had such a page.
 
 **One silence is left past a bound, with no warning.** A sweep looks at about 100,000 indirect classes of a shard for those that a detour into an older deny, or a leaf's deny that names no destination, has ended as a whole. One beyond those is owed only if it has a loss in the same sweep.
 
@@ -51,7 +51,30 @@ That can page needlessly until the address is delivered or waived. With one visi
 
 ## Results
 
-@RESULTS@
+`paging/judge.rs`, on 4,000 histories that no fix had seen. They ran before the last two fixes, and only some of the failures were run again.
+
+| mix | seeds | silent | needless |
+|---|---|---|---|
+| A firewalled rack, with uplink shuts | 10,000 to 11,199 | 0 | 0 |
+| A leak, with uplink shuts | 12,000 to 13,199 | 12406, 12950 | 13073, mended |
+| A firewalled rack | 14,000 to 15,199 | 14085, 14570 | 14563 |
+| 200 denied sources | 16,000 to 16,099 | 0 | 16023 |
+| One visit for each sweep | 17,000 to 17,299 | 17267; and 17171, 17200 and 17241, mended | Allowed, with the warning |
+
+In 13073 a port that had been retired was listed with a later debt of its address, and so was critical. In the three starved ones, an expected shut past the budget hid the next outage.
+
+The others are open. In 12406, 12950, 14570 and 17267 a finding is silent where one was expected earlier, so by reading they are about [excuses](what-an-expect-excuses.md). 14085 is about an intent, and 16023 about an inconsistency. Neither was traced.
+In 14563 a root cause that pages for one prefix also drops a port of a translated address that never worked, and a critical alert names just that address.
+
+A sweep's cost, by `experiments/sweep-costs/run` on `larkspur` at `--scale 0.02`, with a wave of 40,000 changes. It is one run each, on a busy machine. The figures are the verifier's processor seconds for `faults`, which makes an audit too.
+
+| build | an audit alone | the base | after the wave | peak |
+|---|---|---|---|---|
+| 0.8.0, release profile | 1.4 | 3.7 | 125 | 630 MiB |
+| This design, before `classes_with_a_loss`, test profile | 1.9 | 5.4 | Not done in two minutes | |
+| This design, test profile | 1.9 | 6.9 | 59 | 475 MiB |
+
+So it costs no more there, but neither is cheap: one sample of the rest was all in audits with the stand-in. It listed six lost destinations where 0.8.0 listed five, and which is right wasn't checked. No other shape, and no larger size, was measured.
 
 ## No fix
 
