@@ -285,6 +285,7 @@ impl Pages {
     pub fn needs_a_sweep(&self, head: &Head, conditions: &Conditions) -> bool {
         self.is_stale
             || self.asked.is_some()
+            || self.debts.is_unfinished()
             || self.debts.swept() != head.stored
             || head.setup.as_ref().is_some_and(|it| self.has_inheritance_to_sweep(&it.network))
             || self.has_other_terms(head, conditions)

@@ -1,13 +1,12 @@
 //! Sets of headers.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hopcheck_engine::MatchExcept;
-use hopcheck_model::{Header, Interval, Key, Masked, Match, Prefix, Scope};
+use hopcheck_model::{Header, Interval, Key, Match, Prefix, Scope};
 use serde::{Deserialize, Serialize};
 
-use super::ranges::{as_prefixes, difference, intersection, prefixes};
+use super::ranges::{as_prefixes, intersection, prefixes};
 
 /// The headers of a match whose destinations lie in a scope.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,39 +30,10 @@ impl Headers {
         Self { matching: self.matching, within, except: self.except.clone() }
     }
 
-    /// Those of them that are in a part of an extent.
-    pub fn and(&self, (fields, within): (&MatchExcept, &Scope)) -> Option<Self> {
-        let matching = self.matching.and(&fields.matching)?;
-        let all = self.except.iter().chain(&*fields.except).filter(|it| it.overlaps(&matching));
-        let except = BTreeSet::from_iter(all).into_iter().copied().collect();
-        Some(Self { matching, within: intersection(&self.within, within), except })
-    }
-
     pub fn hold(&self, header: &Header) -> bool {
         self.matching.holds(header)
             && self.within.holds(Key::of(header))
             && !self.except.iter().any(|it| it.holds(header))
-    }
-
-    /// Whether it would hold the header, if that had one of its destinations.
-    pub fn holds_the_fields_of(&self, header: &Header) -> bool {
-        let holds = |it: &Match| fields_of(it).holds(header);
-        holds(&self.matching) && !self.except.iter().any(holds)
-    }
-
-    /// The same headers less some. It may leave out more, if `other` has exceptions or a mask with gaps.
-    pub fn without(self, other: &Headers) -> Vec<Headers> {
-        let shared = intersection(&self.within, &other.within);
-        let fields = fields_of(&other.matching);
-        if shared.ranges().is_empty() || !self.matching.overlaps(&fields) {
-            return vec![self];
-        }
-        let rest = self.to(difference(&self.within, &shared));
-        let parts = other_fields(self.matching, &fields).into_iter();
-        parts
-            .map(|matching| Headers { matching, ..self.to(shared.clone()) })
-            .chain([rest])
-            .collect()
     }
 
     /// Those of them whose destinations lie in `part`.
@@ -91,33 +61,4 @@ pub(super) fn only(header: &Header) -> Match {
 /// The same for any destination.
 pub(super) fn fields_of(matching: &Match) -> Match {
     Match { vrf: None, dst: None, ..*matching }
-}
-
-/// Disjoint parts of a match, which hold those of its headers that differ from `hole` in their
-/// source or in a number. The two must overlap.
-pub(super) fn other_fields(mut whole: Match, hole: &Match) -> Vec<Match> {
-    let mut parts = Vec::new();
-    let numbers: [fn(&mut Match) -> &mut Interval; 4] =
-        [|it| &mut it.proto, |it| &mut it.sport, |it| &mut it.dport, |it| &mut it.dscp];
-    for (number, cut) in numbers.into_iter().zip(hole.intervals()) {
-        let Interval { first, last } = *number(&mut whole);
-        let below = (first < cut.first).then(|| Interval::new(first, cut.first - 1));
-        let above = (cut.last < last).then(|| Interval::new(cut.last + 1, last));
-        for side in below.into_iter().chain(above) {
-            *number(&mut whole) = side;
-            parts.push(whole);
-        }
-        *number(&mut whole) = Interval::new(first.max(cut.first), last.min(cut.last));
-    }
-    if let Some(cut) = hole.src {
-        let mut own = whole.src.unwrap_or(Masked::new(cut.family, 0, 0));
-        let open = cut.mask & !own.mask;
-        for bit in (0..128).rev().map(|it| 1 << it).filter(|it| open & it != 0) {
-            own.mask |= bit;
-            let differing = Masked { bits: own.bits | bit & !cut.bits, ..own };
-            parts.push(Match { src: Some(differing), ..whole });
-            own.bits |= bit & cut.bits;
-        }
-    }
-    parts
 }

@@ -37,7 +37,7 @@ fn lab(settings: &str) -> (Lab, Controller) {
 }
 
 /// As they were sent.
-fn changes_after(cluster: &Cluster, switch: &str, seq: u64) -> Vec<serde_json::Value> {
+pub fn changes_after(cluster: &Cluster, switch: &str, seq: u64) -> Vec<serde_json::Value> {
     let ask = async {
         let client = Client::new(&Target::new(&cluster.server).unwrap());
         client.changes(switch, Some(hopcheck_model::Seq(seq))).await.unwrap().1.unwrap()
