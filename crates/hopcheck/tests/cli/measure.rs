@@ -165,19 +165,36 @@ fn bench_checks_a_folder_against_its_labels() {
     assert!(answered(&run(&format!("{engine} --seconds 0.5")).exits(0).json()) < changes);
 
     let labels = folder.join("labels.jsonl");
-    let first = fs::read_to_string(&labels).unwrap().lines().next().unwrap().to_owned();
-    let mut lie: Value = serde_json::from_str(&first).unwrap();
+    let [truth, wave] =
+        [&labels, &folder.join("wave.jsonl")].map(|it| fs::read_to_string(it).unwrap());
+    let parse = |line: &str| line.parse::<Value>().unwrap();
+    let mut lie = parse(truth.lines().next().unwrap());
     (lie["kinds"], lie["result"]) = (["intent"].into(), "unsafe".into());
     fs::write(&labels, lie.to_string()).unwrap();
+    let lines = run(engine).exits(0).json();
+    let check = part(&lines, "check");
+    assert_eq!([&check["wrong"], &check["wrong_labels"]["wrong"]], [0, 1]);
+
+    // A change's `expect` is taken to cover its fault, so an answer that doesn't say so is wrong.
+    let is_settled = |it: &Value| it["kinds"][0].is_string() && it["open"][0].is_null();
+    let fault = truth.lines().map(parse).find(is_settled).unwrap();
+    let misled = wave.lines().map(parse).map(|mut it| {
+        if (&it["switch"], &it["seq"]) == (&fault["switch"], &fault["seq"]) {
+            it["expect"] = parse(r#"[{"kind": "intent"}]"#);
+        }
+        format!("{it}\n")
+    });
+    fs::write(folder.join("wave.jsonl"), String::from_iter(misled)).unwrap();
+    fs::write(&labels, truth).unwrap();
     let lines = run("scoreboard draw --json").exits(2).json();
     assert_eq!(lines[0]["row"]["wrong"], 1.0);
+    fs::write(folder.join("wave.jsonl"), &wave).unwrap();
     fs::remove_file(labels).unwrap();
     assert_eq!(part(&run(engine).exits(0).json(), "check")["open"], changes);
 
     let refusal = |args: &str| run(args).exits(2).stderr;
     assert!(refusal("bench draw --rate 5").contains("give only --seconds"));
     assert!(refusal("bench drow").contains("no folder"));
-    let wave = fs::read_to_string(folder.join("wave.jsonl")).unwrap();
     fs::write(folder.join("wave.jsonl"), format!("{0}\n{0}", wave.lines().next().unwrap()))
         .unwrap();
     assert!(refusal(engine).contains("line 2: this switch's next `seq` is 2"));
