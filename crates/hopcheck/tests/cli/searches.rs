@@ -1,11 +1,8 @@
 //! What a search of the history says of verdicts that came late, or aren't stored.
 
-use crate::harness::{Cluster, Run, brief, change, eventually, route};
+use crate::harness::{Cluster, brief, change, eventually, route};
 use crate::time::{names_of, now_us, settled, timed};
 use serde_json::json;
-use std::sync::mpsc;
-use std::thread;
-use std::time::Duration;
 
 fn found(cluster: &Cluster, args: &[&str]) -> Vec<String> {
     cluster.run("history", args, "").exits(0).json().iter().map(brief).collect()
@@ -34,21 +31,11 @@ fn a_search_for_unsafe_finds_a_change_with_a_late_finding() {
     }
 }
 
-fn search_aside(cluster: &Cluster) -> mpsc::Receiver<Run> {
-    let (dir, server) = (cluster.dir.path().to_owned(), cluster.server.clone());
-    let (give, given) = mpsc::channel();
-    thread::spawn(move || {
-        give.send(Run::new(&dir, &["history", "--json", "--server", &server], ""))
-    });
-    given
-}
-
-/// A cluster with no verifiers, and a search under the leader that placed its two changes.
-/// `None` if that has handed over, as it may when its verifiers go, and the search has no answer.
-fn search_behind_a_stuck_change() -> Option<(Cluster, Run)> {
+#[test]
+fn a_judged_change_shows_its_verdict_behind_one_that_has_none_and_after_a_failover() {
     let mut cluster = Cluster::fabric(&[]);
-    let leader = cluster.leader();
-    names_of(&cluster, "verifier").iter().for_each(|it| cluster.kill(it));
+    let verifiers = names_of(&cluster, "verifier");
+    verifiers.iter().for_each(|it| cluster.kill(it));
     let stuck = change("tor1", 1, &[route("10.1.2.0/24", &["up1"])]);
     eventually("it is recorded", || {
         cluster.run("submit", &["--deadline-ms", "200", "-"], &stuck).exits(3);
@@ -56,26 +43,13 @@ fn search_behind_a_stuck_change() -> Option<(Cluster, Run)> {
     });
     // No shard has to look at this one.
     cluster.submit(&change("tor2", 1, &[])).exits(0);
-    let given = search_aside(&cluster);
-    let run = eventually("it is answered, or another node leads", || match given.try_recv() {
-        Ok(run) => Some(Some(run)),
-        Err(_) => (cluster.leader() != leader).then_some(None),
-    });
-    Some((cluster, run?))
-}
+    assert_eq!(found(&cluster, &[]), ["tor2 1 safe", "tor1 1 unknown deadline"]);
 
-#[test]
-fn a_judged_change_shows_its_verdict_behind_one_that_has_none_and_after_a_failover() {
-    let scene = (0..5).find_map(|_| search_behind_a_stuck_change());
-    let (mut cluster, run) = scene.expect("some leader stays");
-    assert_eq!(run.exits(0).verdicts(), ["tor2 1 safe", "tor1 1 unknown deadline"]);
-
-    let verifiers = names_of(&cluster, "verifier");
+    // A verdict that was told is in the log, so the new leader has it with no verifier.
     cluster.change_leader();
-    let given = search_aside(&cluster);
-    // The new leader can't tell which of them had been judged, so it has no answer to give yet.
-    let early = given.recv_timeout(Duration::from_secs(5));
+    assert_eq!(found(&cluster, &[]), ["tor2 1 safe", "tor1 1 unknown deadline"]);
+
     verifiers.iter().for_each(|it| cluster.restart(it));
-    let run = early.or_else(|_| given.recv()).unwrap();
-    assert_eq!(run.exits(0).verdicts(), ["tor2 1 safe", "tor1 1 safe"]);
+    cluster.run("watch", &["--from", "1", "--until", "2"], "").exits(0);
+    assert_eq!(found(&cluster, &[]), ["tor2 1 safe", "tor1 1 safe"]);
 }
