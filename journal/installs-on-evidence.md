@@ -50,7 +50,7 @@ So each pending change now has one `State`: how far it has come, and what its sw
 
 With changes of two rules, a failed change's inverse may cover only a part of the later inverse. That one then needs an operator: in 13 of 64 long runs and 24 of 1,024 short ones, of senders that undo one change in eight before they wait for it.
 
-Since every verdict is stored before it is told, controllers that gate again with no pause are set back more often: 1.57 times for each install, from 1.30 (32 seeds). With a pause it is 0.40.
+Since every verdict is stored before it is told, controllers that gate again with no pause are set back more often: 1.57 times for each install, from 1.30 (32 seeds). With a pause it is 0.40. [A tester found the cause](finds/installs14/FINDS.md), and the old bound is an expected failure.
 
 The wrong guess was that chains of undos are rare. They came from telling an inverse `gate_again` behind an overdue change, after which its sender dutifully undid it.
 

@@ -382,7 +382,22 @@ fn racing_controllers_that_wait_make_no_fault_whatever_becomes_of_their_installs
     assert!(faults_unless_waiting > 0, "these races are harmless anyway");
 }
 
-/// Each undo can set off others. Without a pause, how many goes by how long a verdict takes.
+/// Expected to fail: the gate records a change behind one that is about to be undone, so each undo can set off
+/// others. The more entries a verdict waits for the more it does, since this log stalls at each.
+#[test]
+#[should_panic = "are gated again for"]
+fn known_issue_with_no_pause_fewer_than_three_should_be_gated_again_for_two_installs() {
+    for first in (0..48).step_by(8) {
+        let (mut installed, mut gated_again) = (0, 0);
+        for seed in first..first + 8 {
+            let race = Race::run(seed, true, Sender::SaysNotInstalled, false);
+            installed += race.installed;
+            gated_again += race.gated_again;
+        }
+        assert!(gated_again < 3 * installed / 2, "{gated_again} are gated again for {installed}");
+    }
+}
+
 #[test]
 fn fewer_are_gated_again_than_installed_if_they_pause_first() {
     let (mut installed, mut gated_again) = (0, 0);

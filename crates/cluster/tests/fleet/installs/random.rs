@@ -44,7 +44,7 @@ enum Controller {
         ticks_left: usize,
     },
     /// Only a resync could tell what the switch has, and that ends the run.
-    Lost,
+    Lost(Position),
 }
 
 #[derive(Debug, Default)]
@@ -260,7 +260,7 @@ impl Run<'_> {
                 Some(EditOutcome::NotRecorded(verdict)) => {
                     let reason = verdict.reason.unwrap();
                     if reason.contains("resync it") {
-                        return Lost;
+                        return Lost(undone);
                     }
                     assert!(reason.contains("writes the same rule"), "{reason}");
                     *self.refusals.entry(undone).or_default() += 1;
@@ -285,7 +285,7 @@ impl Run<'_> {
                     false => Idle,
                 }
             }
-            Idle | Gating(_) | Regretting { .. } | Lost => controller,
+            Idle | Gating(_) | Regretting { .. } | Lost(_) => controller,
         }
     }
 }
@@ -335,9 +335,10 @@ fn try_seed(seed: u64, is_short: bool, (sender, will_confirm): (Sender, bool), t
         }
         controllers = controllers.map(|it| run.advance(it, tick < busy_ticks));
         run.world.tick();
-        if controllers.iter().any(|it| matches!(it, Controller::Lost)) {
+        let lost = |it: &_| if let Controller::Lost(at) = it { Some(*at) } else { None };
+        if let Some(at) = controllers.iter().find_map(lost) {
             // A failed change's inverse may cover only a part of one that a plain undo has left pending.
-            let is_due = run.has_pairs() && sender == Sender::SaysNothing;
+            let is_due = sender == Sender::SaysNothing && run.change_at(at).1.ops.len() > 1;
             run.tally.lost_runs += usize::from(!is_due);
             return;
         }
@@ -390,7 +391,7 @@ fn try_seeds(senders @ (_, will_confirm): (Sender, bool), is_short: bool) {
     assert!(installs > if will_confirm { 50 } else { 100 } * seeds);
     assert!(inverses.min(tunnels) > seeds && 3 * stalls.max(crashes) > seeds && made_way > 0);
     assert_eq!(crashes > 0, will_confirm);
-    // Those say so even of what they have confirmed.
-    let may_be_lost = if senders == (Sender::SaysNotInstalled, false) { runs / 8 } else { 0 };
-    assert!(lost_runs <= may_be_lost);
+    // Those say so even of what they have confirmed, which loses about one long run in a hundred.
+    let may_be_lost = if senders == (Sender::SaysNotInstalled, false) { seeds / 32 } else { 0 };
+    assert!(lost_runs <= may_be_lost, "{lost_runs} runs need a resync");
 }
