@@ -14,7 +14,7 @@ use crate::history::Past;
 use crate::net::apply_net;
 use crate::reach::{self, is_global};
 use crate::replay::begin_detour;
-use crate::spans::Extent;
+use crate::spans::{self, Extent};
 
 /// For each step of a window, whether it is applied.
 type Cut = Vec<bool>;
@@ -104,6 +104,9 @@ impl<'a> Window<'a> {
             }
             steps.push(past);
         }
+        // The barriers keep a span before an edit that is inside it, so the cuts with it afterwards go untried.
+        let is_in_a_span = |edit| steps.iter().any(|it| spans::overlap(it, edit, review.near_us));
+        let is_crowded = steps.iter().any(|&it| is_global(&it.step) && is_in_a_span(it));
         let detour = Some(begin_detour(engine, span, scope));
         let home: Cut = (0..steps.len()).map(|index| index <= own).collect();
         Self {
@@ -121,7 +124,7 @@ impl<'a> Window<'a> {
             home,
             detour,
             budget,
-            is_crowded: false,
+            is_crowded,
             has_unsure_cycle: false,
         }
     }

@@ -1,7 +1,7 @@
 //! Sources that read their changes late, and say how late they may be.
 
 use hopcheck_model::json::Json;
-use hopcheck_model::{Change, Seq, SwitchId};
+use hopcheck_model::{Change, Seq, Step, SwitchId};
 use hopcheck_order::Settings;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -107,6 +107,25 @@ fn they_do_if_they_keep_their_spans_to_themselves() {
     assert!(count > 30, "the traces prove little");
 }
 
+#[test]
+fn an_edit_inside_a_span_hides_no_fault_of_a_later_change() {
+    let flaw = |seed| {
+        let mut trace = read_late(contended(seed), lateness(seed), seed);
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ 99);
+        let mut times_us = [0; 3].map(|_| rng.random_range(280_000..600_000));
+        times_us.sort_unstable();
+        let step = Step { intents: Some(trace.intents.clone()), ..Step::default() };
+        trace.edits = times_us.map(|at_us| (step.clone(), at_us)).into();
+        let mut log = trace.run(Settings::default());
+        // The edits alter no finding, and a line about one excuses no other change.
+        assert!(log.notices.iter().all(|it| it.0.edit.is_none() || it.0.violations.is_empty()));
+        log.notices.retain(|it| it.0.edit.is_none());
+        (!is_right(&trace, &log)).then(|| format!("seed {seed}:\n{}", story(&trace, &log)))
+    };
+    let flaws: Vec<_> = seeds(600).into_par_iter().filter_map(flaw).collect();
+    assert!(flaws.is_empty(), "{}", flaws.join("\n"));
+}
+
 /// Two switches give no times, and each of their changes is held behind the one before it.
 fn with_held_changes(mut trace: Trace, seed: u64) -> Trace {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
@@ -137,6 +156,15 @@ fn nor_do_untimed_changes_that_are_held_behind_them() {
     };
     let flaws: Vec<_> = seeds(600).into_par_iter().chain([10321, 12128]).filter_map(flaw).collect();
     assert!(flaws.is_empty(), "{}", flaws.join("\n"));
+}
+
+/// No log has its arrival, so it is dated by when it is sent to the new leader.
+#[test]
+#[should_panic = "a phantom"]
+fn known_issue_a_held_change_keeps_its_date_through_a_failover() {
+    let timed = read_late(contended(165), (lateness(165).0 / 4.0, 30_000), 165);
+    let trace = Trace { failovers_us: vec![541_000], ..with_held_changes(timed, 165) };
+    assert!(trace.tally(&trace.run(Settings::default()), 1000).phantoms.is_empty(), "a phantom");
 }
 
 #[test]
