@@ -56,6 +56,9 @@ pub fn outdated(
         let filters = || all().filter(|it| is_held(&it.matching));
         rules.extend(tables.premises.broken_by_filters(filters(), &tables.groups));
         rules.extend(tables.premises.broken_by_edits(all(), is_held));
+        let by_deny =
+            |it| tables.premises.broken_by_deny(it, &tables.interfaces, (&network, switch));
+        rules.extend(all().flat_map(by_deny).filter(|it| is_held(&it.matching)));
         rules.extend(exits[&switch].taken_by_filters(filters(), &tables.groups));
         let of_routes = broken_by_routes(tables, &exits[&switch]).into_iter();
         rules.extend(of_routes.filter(|it| within.can_match(&it.matching)));

@@ -4,11 +4,9 @@
 //! the ends disagree no premise is broken, and a proposal has to pass whichever of them is right.
 //! And Linux doesn't bring back the static routes that went with a shut, though the tables are then as before.
 
-use std::net::IpAddr;
-
 use hopcheck_model::{
     Action, Change, Claim, DEAD, DumpedPort, Judgement, Name, Op, Port, PortState, Prefix, Premise,
-    Reason, Routing, Seq, Step, SwitchId, TO, Written, subnets_of,
+    Reason, Routing, Seq, Step, SwitchId, TO, VrfId, Written, subnets_of,
 };
 
 use crate::store::{Dest, Plane, Side};
@@ -38,7 +36,10 @@ impl Engine {
             return None;
         }
         let set = Vec::from_iter(step.changes.iter().flat_map(|it| plane.ports_set_by(it)));
-        if let Some(doubt) = set.iter().find_map(|it| plane.doubt_static_routes(step, it)) {
+        let of_routes = |it| {
+            plane.doubt_static_routes(step, it).or_else(|| plane.doubt_deleted_subnets(step, it))
+        };
+        if let Some(doubt) = set.iter().find_map(of_routes) {
             return Some((doubt, None));
         }
         let links = plane.disputed_links(step, &set, blind);
@@ -194,35 +195,61 @@ impl Plane {
         supposed
     }
 
-    /// An edge port that was dumped as down may have lacked the routes for its subnets, which come back with it.
+    /// The routes for a port's subnets that the tables lack, and that the step doesn't write.
+    fn missing_subnets(&self, step: &Step, (switch, port): &End) -> Vec<(VrfId, Prefix)> {
+        let all = self.outdated.interfaces(*switch);
+        let own = all.iter().filter(|it| it.name == *port);
+        let mut subnets = Vec::from_iter(own.flat_map(|it| it.connected_routes(self.network())));
+        subnets.retain(|&(vrf, dst)| self.lacks_route(step, *switch, (vrf, dst)));
+        subnets
+    }
+
+    /// A shard can tell only for the prefixes that it holds.
+    fn lacks_route(&self, step: &Step, switch: SwitchId, (vrf, dst): (VrfId, Prefix)) -> bool {
+        let op = Op::DeleteRoute { vrf, dst };
+        self.tables.holds(Dest { vrf, prefix: dst }.into())
+            && self.restoring(switch, &op) == [op]
+            && !writes(step, switch, Written::Route(vrf, dst))
+    }
+
+    /// An edge port that was dumped as down may have lacked the routes for its subnets, which come back
+    /// with it. They come with its opening, and are there before each later step.
     fn suppose_subnets(&self, step: &Step, set: &[(End, bool)]) -> Supposition {
         let mut supposed = Supposition::default();
-        for (end @ (switch, port), _) in
-            set.iter().filter(|it| it.1 && self.far_end(&it.0).is_none())
-        {
-            let (was_down, all) = (
-                self.outdated.premises(*switch).was_dumped_down(port),
-                self.outdated.interfaces(*switch),
-            );
-            let Some(own) = all.iter().find(|it| was_down && it.name == *port) else { continue };
-            let Some(vrf) = self.network().vrf_id(&own.vrf) else { continue };
-            let is_routed = |ip| !matches!(ip, IpAddr::V6(it) if it.is_unicast_link_local());
-            for dst in own.addresses.iter().filter(|it| is_routed(it.ip)).map(|it| it.subnet()) {
-                let op =
-                    Op::SetRoute { vrf, dst, action: Action::Ports([port].into_iter().collect()) };
-                let is_missing = self.restoring(*switch, &op) == [Op::DeleteRoute { vrf, dst }];
-                if is_missing
-                    && dst.length() < dst.family().width()
-                    && !writes(step, *switch, Written::Route(vrf, dst))
-                {
-                    add(&mut supposed.beside, *switch, [op]);
-                    supposed
-                        .reasons
-                        .push(format!("{} brings back its route for {dst}", self.name_of(end)));
-                }
+        let was_down = |end: &End| self.outdated.premises(end.0).was_dumped_down(&end.1);
+        let opening =
+            set.iter().filter(|it| it.1 && was_down(&it.0)).map(|it| (it.0.clone(), false));
+        let is_left = |end: &End| !set.iter().any(|it| it.0 == *end);
+        let opened = self.outdated.opened_ports().filter(is_left).map(|it| (it, true));
+        for (end, is_open) in opening.chain(opened).filter(|it| self.far_end(&it.0).is_none()) {
+            for (vrf, dst) in self.missing_subnets(step, &end) {
+                let action = Action::Ports([&end.1].into_iter().collect());
+                let to = if is_open { &mut supposed.before } else { &mut supposed.beside };
+                add(to, end.0, [Op::SetRoute { vrf, dst, action }]);
+                supposed
+                    .reasons
+                    .push(format!("{} brings back its route for {dst}", self.name_of(&end)));
             }
         }
         supposed
+    }
+
+    /// Once a port that was dumped as up is open again, nothing shows that its subnets went with a shut.
+    fn doubt_deleted_subnets(&self, step: &Step, (end, up): &(End, bool)) -> Option<Judgement> {
+        self.dumped(end)
+            .filter(|it| *up && it.state == PortState::Up && it.routing != Routing::Flows)?;
+        let is_needed = |&(vrf, dst): &(VrfId, Prefix)| {
+            // A link's two addresses have routes of their own.
+            let hosts = [dst.bits(), dst.last()].map(|it| Prefix::host(dst.family(), it));
+            dst.length() + 1 < dst.family().width()
+                || hosts.iter().any(|&it| self.lacks_route(step, end.0, (vrf, it)))
+        };
+        let (_, dst) = self.missing_subnets(step, end).into_iter().find(is_needed)?;
+        let detail = format!(
+            "{} brings back its route for {dst}; set or delete each of the port's routes in the same change",
+            self.name_of(end)
+        );
+        Some(doubt(Reason::Unmodelled, detail))
     }
 
     /// A port shows by its state that it has lost its static routes, until it is opened. One that was

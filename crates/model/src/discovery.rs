@@ -3,7 +3,8 @@
 use std::net::IpAddr;
 
 use crate::{
-    Family, Filter, Interface, Interval, Match, Network, Port, Prefix, Role, Stage, SwitchId, TO,
+    Family, Filter, Hook, Interface, Interval, Match, Network, Port, PortSet, Prefix, Premises,
+    Role, Stage, SwitchId, TO, Unmodelled,
 };
 
 const ICMPV6: u16 = 58;
@@ -23,13 +24,66 @@ pub fn discovery_header((ip, subnet): (IpAddr, Prefix), arrives: bool, is_questi
     Match { src: Some(src.into()), dst: Some(dst.into()), proto, ..Match::ANY }
 }
 
+impl Interface {
+    /// With no IPv4 subnet, its IPv4 routes have IPv6 next hops.
+    fn needs_discovery_for_ipv4(&self) -> bool {
+        !self.addresses.iter().any(|it| it.ip.is_ipv4() && it.length < 32)
+    }
+}
+
+impl Premises {
+    /// The rules for the ports of a dumped router on which a filter by hand stops neighbour discovery.
+    pub fn broken_by_deny(
+        &self,
+        filter: &Filter,
+        interfaces: &[Interface],
+        at @ (network, switch): (&Network, SwitchId),
+    ) -> Vec<Unmodelled> {
+        let mut rules = Vec::new();
+        if !filter.may_stop_discovery()
+            || !self.is_a_dumped_router()
+            || self.lowered_filter(&filter.id).is_some_and(|it| **it == *filter)
+        {
+            return rules;
+        }
+        for port in filter.stops_discovery(interfaces, at) {
+            let all = network.switch(switch).ports.keys();
+            let parts = all.filter(|it| it.split_once(TO).is_some_and(|it| it.0 == port.name));
+            let ports: PortSet = parts.chain([&port.name]).collect();
+            let dst = (!port.needs_discovery_for_ipv4()).then(|| Prefix::all(Family::V6).into());
+            rules.extend([(Stage::In, "into"), (Stage::Out, "out of")].map(|(stage, way)| {
+                Unmodelled {
+                    id: format!("filter {}, {way} {}", filter.id, port.name).into(),
+                    matching: Match { dst, ..Match::ANY },
+                    hook: Some(Hook::Filter {
+                        stage,
+                        priority: i64::MAX,
+                        ports: Some(ports.clone()),
+                    }),
+                    why: "it stops neighbour discovery, and with that the port's IPv6".into(),
+                }
+            }));
+        }
+        rules
+    }
+}
+
 impl Filter {
-    /// A port that needs neighbour discovery, which this filter would stop. ARP meets no IP filter.
+    /// On some router. ARP meets no IP filter.
+    pub fn may_stop_discovery(&self) -> bool {
+        let Match { sport, dport, .. } = self.matching;
+        let (dst, proto) = (Some(Prefix::all(Family::V6).into()), Interval::only(ICMPV6));
+        self.is_deny_on_top()
+            && [sport, dport] == [Interval::ANY_PORT; 2]
+            && self.matching.overlaps(&Match { dst, proto, ..Match::ANY })
+    }
+
+    /// The ports that need neighbour discovery, which this filter would stop.
     pub(crate) fn stops_discovery<'a>(
         &self,
         all: &'a [Interface],
         (network, switch): (&Network, SwitchId),
-    ) -> Option<&'a Interface> {
+    ) -> Vec<&'a Interface> {
         let ports =
             || all.iter().filter(|it| matches!(it.role, Role::Port | Role::Data | Role::Outside));
         let is_routed =
@@ -41,13 +95,12 @@ impl Filter {
             (Stage::In, _) => &[true],
             (Stage::Out, _) => &[false],
         };
-        let Match { src, dst, sport, dport, .. } = self.matching;
-        let may_stop = self.is_deny_on_top() && [sport, dport] == [Interval::ANY_PORT; 2];
+        let (Match { src, dst, .. }, may_stop) = (self.matching, self.may_stop_discovery());
         let is_linked = |name: &str| {
             let mut own = network.switch(switch).ports.iter();
             own.any(|(it, port)| *port != Port::Edge && it.split(TO).next() == Some(name))
         };
-        ports().filter(|_| may_stop).find(|port| {
+        let stopped = ports().filter(|_| may_stop).filter(|port| {
             let (vrf, dscp) = (network.vrf_id(&port.vrf), Interval::only(0));
             let meets = |(arrives, header): (bool, Match)| {
                 let (own, all) = if arrives { (src, header.src) } else { (dst, header.dst) };
@@ -57,9 +110,7 @@ impl Filter {
                 self.matching.overlaps(&Match { vrf, dscp, ..header })
                     && (!spares_some || port.role == Role::Outside || is_linked(&port.name))
             };
-            // With no IPv4 subnet, its IPv4 routes have IPv6 next hops.
-            let is_needed =
-                has_ipv6 || !port.addresses.iter().any(|it| it.ip.is_ipv4() && it.length < 32);
+            let is_needed = has_ipv6 || port.needs_discovery_for_ipv4();
             let mut headers = port.addresses.iter().filter(|it| it.ip.is_ipv6()).flat_map(|it| {
                 let sorts =
                     directions.iter().flat_map(|&arrives| [(arrives, true), (arrives, false)]);
@@ -74,6 +125,7 @@ impl Filter {
             is_needed
                 && self.ports.as_ref().is_none_or(|it| it.iter().any(is_bound))
                 && headers.any(meets)
-        })
+        });
+        stopped.collect()
     }
 }

@@ -89,7 +89,7 @@ impl PortRoles {
             }
             let problem = format!(
                 "it would stop neighbour discovery on {:?}, and with that the port's IPv6 in both directions; name a protocol or addresses that leave it out, or use `hopcheck agent --propose`",
-                filter.stops_discovery(interfaces, (network, change.switch))?.name
+                filter.stops_discovery(interfaces, (network, change.switch)).first()?.name
             );
             Some((index, problem))
         })

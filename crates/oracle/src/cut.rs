@@ -72,7 +72,21 @@ impl Cut {
         });
         let by_ports = Premises::broken_by_ports((&self.network, switch), of);
         let by_edits = premises.broken_by_edits(self.table(switch).filters(), matters);
+        let filters = self.table(switch).filters().take_while(|_| !premises.is_empty());
+        by_filters.extend(
+            filters.flat_map(|it| premises.broken_by_deny(it, interfaces, (&self.network, switch))),
+        );
         by_ports.into_iter().chain(by_filters).chain(by_edits).chain(by_routes)
+    }
+
+    /// The rules that stand for the routes which came or went with a switch's ports. Only traces meet them.
+    pub fn connected_doubts(&self, switch: SwitchId) -> impl Iterator<Item = Unmodelled> {
+        let Table { premises, routes, interfaces, down, .. } = self.table(switch);
+        let route = |(vrf, dst)| Some(routes.longest(vrf, dst).filter(|it| it.0 == dst)?.1.clone());
+        let missing = premises
+            .opened(down, interfaces)
+            .flat_map(move |it| it.missing_routes(&self.network, route));
+        missing.chain(premises.lost_addresses(&self.network, down, interfaces))
     }
 
     pub fn table(&self, switch: SwitchId) -> &Table {

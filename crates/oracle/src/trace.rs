@@ -151,11 +151,8 @@ impl States {
                 let mut leaving = moves.iter().filter_map(|it| it.leaving.as_ref());
                 matching.holds(&outer) || leaving.any(|it| matching.holds(&outermost(it).header()))
             };
-            let outdated = Vec::from_iter(cut.outdated(
-                state.switch,
-                others.into_iter().chain(hosts),
-                may_act,
-            ));
+            let outdated = cut.outdated(state.switch, others.into_iter().chain(hosts), may_act);
+            let outdated = Vec::from_iter(outdated.chain(cut.connected_doubts(state.switch)));
             let rules = table.unmodelled.values().map(|it| &**it).chain(&outdated);
             let met = rules.filter(|rule| comes_to(rule, cut, &state, &moves));
             states

@@ -82,8 +82,8 @@ fn touching<'a>(records: impl Iterator<Item = &'a Record>, scope: &Scope) -> Vec
         let is_wide = past.reach.contains(&Match::ANY);
         for (switch, op) in past.step.ops().chain(past.undo.ops()) {
             let is_group = matches!(op, Op::SetGroup { .. } | Op::DeleteGroup { .. });
-            let is_a_piece = matches!(op, Op::SetFilter(it) if is_wide && it.may_be_a_piece());
-            if is_group || is_a_piece || touches(op) {
+            let is_far = matches!(op, Op::SetFilter(it) if is_wide && it.concerns_every_shard());
+            if is_group || is_far || touches(op) {
                 keys.extend(
                     id_of(op).into_iter().chain(group_used_by(op)).map(|id| key(switch, id)),
                 );

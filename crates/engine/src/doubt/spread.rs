@@ -83,13 +83,14 @@ impl Engine {
                 })
             }
         };
+        let stops_discovery = |(switch, op): (_, &Op)| matches!(op, Op::SetFilter(it) if !self.plane.broken_by_deny(switch, it).is_empty());
         let is_small = step.ops().nth(MOST_OPS).is_none();
         let names_group =
             |(_, op): (_, &Op)| matches!(op, Op::SetGroup { .. } | Op::DeleteGroup { .. });
         // Counting a group's users reads the whole step, so a large one isn't looked into.
         if (!is_small && step.ops().any(names_group))
             || step.ops().any(is_wide)
-            || step.ops().chain(undo.ops()).any(|it| it.1.reaches_far())
+            || step.ops().chain(undo.ops()).any(|it| it.1.reaches_far() || stops_discovery(it))
         {
             Spread::Switches
         } else {

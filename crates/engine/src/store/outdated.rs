@@ -40,7 +40,7 @@ pub(crate) struct Outdated {
     renewed: BTreeSet<SwitchId>,
     /// The filters whose premises the open step changed, and the foreign pieces that it did.
     refiltered: Vec<Place>,
-    /// The filters for other shards' addresses that may be pieces of a rule.
+    /// The filters for other shards' addresses that concern every shard, such as the pieces of a rule.
     foreign_pieces: OrdMap<SwitchId, Shared<BTreeMap<Name, Arc<Filter>>>>,
     interfaces: OrdMap<SwitchId, Arc<[Interface]>>,
     /// The switches whose interfaces the open step declared.
@@ -49,6 +49,8 @@ pub(crate) struct Outdated {
     exits: OrdMap<SwitchId, DoubtedExits>,
     /// As from [`Premises::disputed_ports`], for the switches that have any.
     disputed: OrdMap<SwitchId, Vec<Name>>,
+    /// As from [`Premises::opened`], likewise.
+    opened: OrdMap<SwitchId, Vec<Name>>,
     /// Steps that are taken back lack their operations for other addresses, so only these are kept up.
     pub rewound: Option<Scope>,
     pub followed: Followed,
@@ -75,6 +77,10 @@ impl Outdated {
             .flat_map(|(&switch, own)| own.iter().map(move |it| (switch, it.clone())))
     }
 
+    pub fn opened_ports(&self) -> impl Iterator<Item = (SwitchId, Name)> {
+        self.opened.iter().flat_map(|(&switch, own)| own.iter().map(move |it| (switch, it.clone())))
+    }
+
     pub fn interfaces(&self, switch: SwitchId) -> Arc<[Interface]> {
         self.interfaces.get(&switch).cloned().unwrap_or_default()
     }
@@ -89,7 +95,7 @@ impl Outdated {
 
     /// Takes note of the filter that has an id now, if that is one which the shard doesn't keep.
     fn note_foreign(&mut self, switch: SwitchId, id: &Name, new: Option<&Arc<Filter>>) {
-        let new = new.filter(|it| it.may_be_a_piece());
+        let new = new.filter(|it| it.concerns_every_shard());
         if self.foreign_piece(switch, id) != new {
             let own = self.foreign_pieces.entry(switch).or_default();
             own.remove(id);
@@ -240,9 +246,15 @@ impl Plane {
             let (down, interfaces) = (self.down_around(switch), self.outdated.interfaces(switch));
             let of = |at| (&down[&at], self.outdated.premises(at));
             let new = DoubtedExits::of((self.network(), switch), &interfaces, of);
+            let opened = self.outdated.premises(switch).opened(&down[&switch], &interfaces);
+            let opened = Vec::from_iter(opened.map(|it| it.name.clone()));
             match Premises::disputed_ports((self.network(), switch), of) {
                 ports if ports.is_empty() => self.outdated.disputed.remove(&switch),
                 ports => self.outdated.disputed.insert(switch, ports),
+            };
+            match opened.is_empty() {
+                true => self.outdated.opened.remove(&switch),
+                false => self.outdated.opened.insert(switch, opened),
             };
             match new.is_empty() {
                 true => self.outdated.exits.remove(&switch).is_some(),
@@ -262,6 +274,18 @@ impl Plane {
         let Outdated { premises, interfaces, .. } = &self.outdated;
         if whole.is_empty() && premises.is_empty() && interfaces.is_empty() {
             return;
+        }
+        // What a deny stops depends on the switch's addresses and links.
+        let relinked = self.tables.switch_ids().take_while(|_| self.is_edited());
+        let changed =
+            relinked.chain(self.outdated.redeclared.iter().copied()).chain(whole.iter().copied());
+        for switch in changed.filter(|&it| self.outdated.premises(it).bear_on_filters()) {
+            let own = self.tables.switch(switch).filters.iter(Side::After).map(|it| it.1);
+            let ids = own.filter(|it| it.priority >= 0).map(|it| &it.id);
+            let foreign = self.outdated.foreign_pieces(switch).filter(|it| it.may_stop_discovery());
+            places.extend(
+                ids.chain(foreign.map(|it| &it.id)).map(|id| (switch, Part::Filter(id.clone()))),
+            );
         }
         whole.extend(self.review_exits(&whole));
         let (tables, delta, outdated) = (&self.tables, &self.tables.delta, &self.outdated);
@@ -384,7 +408,13 @@ impl Plane {
             Part::Route(dest) => self.broken_by_route(switch, *dest, groups),
             Part::Filter(id) => {
                 let present = own.filters.find(id).map(|slot| own.filter(slot));
-                premises.broken_by_edit(id, present.as_ref(), |it| self.tables.keeps_filter(it))
+                let mut rules = premises
+                    .broken_by_edit(id, present.as_ref(), |it| self.tables.keeps_filter(it));
+                let foreign = self.outdated.foreign_piece(switch, id).map(|it| &**it);
+                rules.extend(
+                    present.iter().chain(foreign).flat_map(|it| self.broken_by_deny(switch, it)),
+                );
+                rules
             }
             Part::Pieces(rule) => {
                 let has = |piece: &Filter| match own.filters.find(&piece.id) {
@@ -397,6 +427,15 @@ impl Plane {
                 premises.broken_by_missing_piece(rule, has, |it| self.tables.keeps_filter(it))
             }
         }
+    }
+
+    pub(crate) fn broken_by_deny(&self, switch: SwitchId, filter: &Filter) -> Vec<Unmodelled> {
+        if !filter.may_stop_discovery() {
+            return Vec::new();
+        }
+        let (premises, interfaces) =
+            (self.outdated.premises(switch), self.outdated.interfaces(switch));
+        premises.broken_by_deny(filter, &interfaces, (self.network(), switch))
     }
 
     fn broken_by_route(&self, switch: SwitchId, dest: Dest, groups: &Groups) -> Vec<Unmodelled> {

@@ -163,6 +163,90 @@ fn an_edge_ports_opening_is_judged_with_the_subnet_that_comes_back() {
 }
 
 #[test]
+fn so_are_later_changes_and_a_trace_to_it_is_in_doubt() {
+    let dir = import(&[("BROADCAST", "")]);
+    let deny = json!({"op": "set_filter", "id": "f", "priority": 9, "match": {"dst": "10.2.2.0/24"}, "action": "deny"});
+    let intent = json!({"id": "apart", "must": "not_reach", "match": {"dst": "10.2.2.9"}});
+    std::fs::write(dir.path().join("intents.jsonl"), intent.to_string()).unwrap();
+    let opening = change("r1", 1, &[deny]) + &change("r1", 2, &[set_q(true)]);
+    let args = "check --network network.json --base base.jsonl --intents intents.jsonl -";
+    let check = |lines: &str| Run::new(dir.path(), &Vec::from_iter(args.split(' ')), lines);
+    check(&opening).exits(0);
+    let lifting = change("r1", 3, &[json!({"op": "delete_filter", "id": "f"})]);
+    assert!(check(&(opening + &lifting)).exits(3).stdout.contains("brings back its route"));
+
+    let cluster = loaded(&dir);
+    let trace = |dst| cluster.run("trace", &["--from", "r1", "--dst", dst], "");
+    trace("10.2.2.9").exits(0);
+    cluster.run("submit", &["--if-safe", "-"], &change("r1", 1, &[set_q(true)])).exits(0);
+    trace("10.2.2.9").exits(3);
+    trace("10.1.1.9").exits(0);
+    let subnet = change("r1", 2, &[route("10.2.2.0/24", &["q"])]);
+    cluster.run("submit", &["--if-safe", "-"], &subnet).exits(0);
+    assert!(trace("10.2.2.9").exits(0).stdout.contains("delivered"));
+}
+
+#[test]
+fn so_is_a_trace_to_the_far_end_of_a_link_that_was_opened() {
+    let cluster = loaded(&shut_under("10.1.1.0/24"));
+    cluster.run("submit", &["--if-safe", "--atomic", "-"], &both_open()).exits(0);
+    cluster.run("trace", &["--from", "r1", "--dst", "10.2.2.2"], "").exits(3);
+    cluster.run("trace", &["--from", "r2", "--dst", "10.2.2.1"], "").exits(0);
+}
+
+#[test]
+fn a_reopening_must_set_the_subnet_that_the_shut_deleted() {
+    let dir = import(&[(UP, "default via 10.1.1.9 dev lan")]);
+    let ops = [set_q(false), json!({"op": "delete_route", "dst": "10.2.2.0/24"})];
+    let shut = change("r1", 1, &ops);
+    let check = |ops: &[Value]| offline(&dir, "check", &(shut.clone() + &change("r1", 2, ops)));
+    assert!(check(&[set_q(true)]).exits(3).stdout.contains("brings back its route"));
+    check(&[set_q(true), route("10.2.2.0/24", &["q"])]).exits(0);
+}
+
+#[test]
+fn a_shut_ports_ipv6_address_may_be_gone() {
+    let cluster = loaded(&import(&[(UP, "")]));
+    let ops = [
+        json!({"op": "set_interfaces", "interfaces": [{"name": "q", "addresses": ["2001:db8::1/64"]}]}),
+        json!({"op": "set_route", "dst": "2001:db8::1/128", "action": "deliver"}),
+    ];
+    let trace = || cluster.run("trace", &["--from", "r1", "--dst", "2001:db8::1"], "");
+    cluster.submit(&change("r1", 1, &ops));
+    trace().exits(0);
+    cluster.submit(&change("r1", 2, &[set_q(false)]));
+    trace().exits(3);
+}
+
+/// The deny's own destinations are link-local, far from those that it cuts off.
+#[test]
+fn a_deny_that_stops_neighbour_discovery_leaves_its_ports_ipv6_in_doubt() {
+    let dir = import(&[(UP, "10.1.2.0/24 via 10.2.1.2 dev p"), (UP, "")]);
+    let interfaces = json!({"op": "set_interfaces", "interfaces": [
+        {"name": "lan", "addresses": ["10.1.1.1/24", "2001:db8:1::1/64", "fe80::1/64"]},
+        {"name": "p", "addresses": ["10.2.1.1/24"]}, {"name": "q", "addresses": ["10.2.2.1/24"]}]});
+    let deny = json!({"op": "set_filter", "id": "f", "priority": 9, "ports": ["lan"],
+        "match": {"vrf": "default", "dst": "fe80::/10"}, "action": "deny"});
+    for order in [[interfaces.clone(), deny.clone()], [deny, interfaces]] {
+        let (mut cluster, [first, second]) = (loaded(&dir), order);
+        cluster.submit(&change("r1", 1, &[first, route("2001:db8:1::/64", &["lan"])])).exits(0);
+        assert!(cluster.submit(&change("r1", 2, &[second])).exits(3).stdout.contains("discovery"));
+        cluster.stop();
+        cluster.resume();
+        let trace = |dst| cluster.run("trace", &["--from", "r1", "--dst", dst], "");
+        let dry_run = |dst| {
+            cluster.run("submit", &["--dry-run", "-"], &change("r1", 3, &[route(dst, &["lan"])]))
+        };
+        trace("2001:db8:1::9").exits(3);
+        dry_run("2001:db8:7::/64").exits(3);
+        trace("10.1.1.9").exits(0);
+        dry_run("10.7.0.0/24").exits(0);
+        cluster.submit(&change("r1", 3, &[json!({"op": "delete_filter", "id": "f"})]));
+        trace("2001:db8:1::9").exits(0);
+    }
+}
+
+#[test]
 fn a_shut_of_a_port_with_no_carrier_must_delete_its_routes_too() {
     let own = "10.7.0.0/24 via 10.2.2.2 dev q linkdown";
     let dir = import(&[(NO_CARRIER, own), ("BROADCAST", "")]);

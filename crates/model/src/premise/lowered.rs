@@ -34,9 +34,13 @@ impl Filter {
         first.strip_suffix(LEAVING).unwrap_or(first)
     }
 
-    /// Then every shard must know whether the switch has it, whatever it matches.
     pub fn may_be_a_piece(&self) -> bool {
         self.priority < 0
+    }
+
+    /// Whether every shard must know that the switch has it, whatever it matches.
+    pub fn concerns_every_shard(&self) -> bool {
+        self.may_be_a_piece() || self.may_stop_discovery()
     }
 
     /// Whether it is a deny that lies above every lowered filter.
@@ -80,7 +84,9 @@ impl Premises {
 
     /// Whether an edit of a filter can bring a rule.
     pub fn bear_on_filters(&self) -> bool {
-        self.is_lowered() || self.carried_ports().any(|it| it.0.contains(TO))
+        self.is_lowered()
+            || self.is_a_dumped_router()
+            || self.carried_ports().any(|it| it.0.contains(TO))
     }
 
     /// The rules for what a filter by hand does beyond its match and its ports.

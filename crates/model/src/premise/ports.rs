@@ -4,11 +4,15 @@
 //! once a port that was dumped as down is set up by hand, the ports that waited for it are in doubt.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Claim, Premise, Premises};
-use crate::{Family, Name, Network, Port, SwitchId};
+use crate::{
+    Action, Family, Hook, Interface, Match, Name, Network, Port, Prefix, SwitchId, Unmodelled,
+    VrfId,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DumpedPort {
@@ -89,6 +93,51 @@ impl Premises {
         self.dumped_state(port).is_some_and(|it| it != PortState::Up)
     }
 
+    pub(crate) fn is_a_dumped_router(&self) -> bool {
+        self.dumped_ports().any(|it| it.routing != Routing::Flows)
+    }
+
+    /// A router's interfaces that were dumped as down, and have been opened by hand since.
+    pub fn opened<'a>(
+        &self,
+        down: &BTreeSet<Name>,
+        all: &'a [Interface],
+    ) -> impl Iterator<Item = &'a Interface> {
+        let was_down = |it: &&DumpedPort| it.state != PortState::Up && it.routing != Routing::Flows;
+        let opened = self.dumped_ports().filter(was_down).filter(|it| !down.contains(&it.port));
+        opened.filter_map(|own| all.iter().find(|it| it.name == own.port))
+    }
+
+    /// The rules, for traces alone, for the IPv6 addresses of the Linux ports that have been shut by hand.
+    pub fn lost_addresses(
+        &self,
+        network: &Network,
+        down: &BTreeSet<Name>,
+        all: &[Interface],
+    ) -> Vec<Unmodelled> {
+        let is_shut = |own: &&Interface| {
+            down.contains(&own.name)
+                && self.dumped(&own.name).is_some_and(|it| {
+                    it.state == PortState::Up
+                        && matches!(it.routing, Routing::Kernel | Routing::Daemon)
+                })
+        };
+        let addresses = all
+            .iter()
+            .filter(is_shut)
+            .flat_map(|own| own.addresses.iter().map(move |it| (own, it.ip)));
+        let rules = addresses.filter_map(|(own, ip)| {
+            let (Family::V6, bits) = Family::split(ip) else { return None };
+            Some(Unmodelled {
+                id: format!("address {ip}").into(),
+                matching: Match::route(network.vrf_id(&own.vrf)?, Prefix::host(Family::V6, bits)),
+                hook: Some(Hook::Route { length: 128 }),
+                why: format!("Linux gives it up while {} is shut", own.name),
+            })
+        });
+        rules.collect()
+    }
+
     /// Each port that goes down with another, and that one.
     pub(super) fn carried_ports(&self) -> impl Iterator<Item = (&Name, &Name)> {
         self.of_ports.values().filter_map(|it| match &it.claim {
@@ -104,6 +153,40 @@ impl Premises {
     /// The port, and those that it goes down with.
     pub fn with_ports_beneath<'a>(&'a self, port: &'a Name) -> impl Iterator<Item = &'a Name> {
         self.carried_ports().filter(move |it| it.0 == port).map(|it| it.1).chain([port])
+    }
+}
+
+impl Interface {
+    /// The routes that its addresses bring while it is up.
+    pub fn connected_routes(&self, network: &Network) -> impl Iterator<Item = (VrfId, Prefix)> {
+        let is_routed = |ip| !matches!(ip, IpAddr::V6(it) if it.is_unicast_link_local());
+        let subnets =
+            self.addresses.iter().filter(move |it| is_routed(it.ip)).map(|it| it.subnet());
+        let vrf = network.vrf_id(&self.vrf);
+        subnets
+            .filter(|it| it.length() < it.family().width())
+            .filter_map(move |it| Some((vrf?, it)))
+    }
+
+    /// The rules for those that the tables lack since it was [opened](Premises::opened). They are for
+    /// traces alone, or each opening would be `unknown`: a proposal is judged with the routes as well.
+    pub fn missing_routes(
+        &self,
+        network: &Network,
+        route: impl Fn((VrfId, Prefix)) -> Option<Action>,
+    ) -> impl Iterator<Item = Unmodelled> {
+        let leads_nowhere = |it| matches!(it, Action::Ports(ports) if ports.is_empty());
+        let missing =
+            self.connected_routes(network).filter(move |&it| route(it).is_none_or(leads_nowhere));
+        missing.map(|(vrf, dst)| Unmodelled {
+            id: format!("route for {dst}").into(),
+            matching: Match::route(vrf, dst),
+            hook: Some(Hook::Route { length: dst.length() }),
+            why: format!(
+                "it comes back with {}, which has been opened; set it, or import again",
+                self.name
+            ),
+        })
     }
 }
 

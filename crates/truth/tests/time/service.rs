@@ -405,7 +405,7 @@ fn is_sent_to(shard: &Engine, step: &Step) -> bool {
         Op::SetFilter(filter) => {
             let bound = filter.matching.vrf.zip(filter.matching.dst);
             bound.is_some_and(|(vrf, dst)| !shard.scope().touches(vrf, dst.enclosing()))
-                && !filter.may_be_a_piece()
+                && !filter.concerns_every_shard()
                 && op.rewrite().is_none()
         }
         op => matches!(op, Op::DeleteFilter { .. }),
