@@ -242,7 +242,7 @@ impl Outage {
     /// Whether it is critical, and the other is of addresses that never worked. That gets its own warning.
     fn outranks(&self, listed: &Sample) -> bool {
         let own = &self.sample;
-        let is_exempt = own.has_worked || own.is_mild || own.is_lost_everywhere();
+        let is_exempt = own.has_worked || own.is_mild;
         listed.is_mild && !is_exempt && !listed.is_of_an_unlinked_port()
     }
 
@@ -285,6 +285,8 @@ impl Outage {
             // Its id follows from those words, and its blame says what else is known.
             if own.is_lost_everywhere() && (listed.is_mild || !listed.steps.is_empty()) {
                 fault.cause.clone_from(&own.fault.cause);
+            } else {
+                own.nature = listed.nature;
             }
             (own.probe, own.fault, own.is_listed) = (Probe::of(&fault.witness), fault, true);
         }

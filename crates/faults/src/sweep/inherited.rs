@@ -192,14 +192,15 @@ impl Retirements {
 impl Debts {
     /// Owes what is inherited and not retired, unless it does so already.
     pub(crate) fn inherit(&mut self, all: &[Inherited], retired: &Retirements, network: &Network) {
-        let mut known = BTreeMap::<Demand, RangeMap<()>>::new();
+        let mut known = BTreeMap::<(Demand, _), RangeMap<()>>::new();
+        let headers_of = |it: &Owed| (it.demand.clone(), it.except.clone());
         let note = |known: &mut BTreeMap<_, RangeMap<()>>, owed: &Owed| {
-            let own = known.entry(owed.demand.clone()).or_default();
+            let own = known.entry(headers_of(owed)).or_default();
             owed.parts.iter().for_each(|it| own.insert(it.range(), ()));
         };
         self.owed.iter().filter(|it| it.is_due()).for_each(|it| note(&mut known, it));
         for (owed, has_paged) in retired.divide(all, network).0 {
-            let alike = known.iter().filter(|it| has_paged || *it.0 == owed.demand);
+            let alike = known.iter().filter(|it| has_paged || *it.0 == headers_of(&owed));
             let alike =
                 alike.flat_map(|(_, own)| owed.parts.iter().flat_map(|it| own.within(it.range())));
             let new = owed.within(&difference(&owed.scope(), &alike.map(|it| it.0).collect()));
@@ -227,17 +228,27 @@ impl Debts {
     /// By root cause, the destinations for which it is expected.
     pub(crate) fn excused(&self) -> BTreeMap<String, Scope> {
         let mut all = BTreeMap::<String, Scope>::new();
-        for it in &self.accepted {
-            let own = all.entry(it.cause.clone()).or_default();
-            *own = union([&*own, &it.headers.within]);
+        let excuses =
+            self.excuses.lapses.iter().flat_map(|it| &it.excuses).chain(&self.excuses.current);
+        let excuses = excuses.flat_map(|it| it.terms.names().map(|cause| (cause, it.scope())));
+        for (cause, scope) in
+            self.accepted.iter().map(|it| (&*it.cause, it.headers.within.clone())).chain(excuses)
+        {
+            let own = all.entry(cause.into()).or_default();
+            *own = union([&*own, &scope]);
         }
         all
     }
 
     /// Cuts what the steps through a position expected down to the destinations that are `left` of a root cause's.
     pub(crate) fn end_excuses(&mut self, through: Position, left: impl Fn(&str, &Scope) -> Scope) {
-        for it in self.accepted.iter_mut().filter(|_| self.swept <= through) {
+        for it in &mut self.accepted {
             it.headers.within = left(&it.cause, &it.headers.within);
+        }
+        for it in self.excuses.lists().flatten().filter(|it| it.terms.made <= through) {
+            for own in &mut it.headers {
+                it.terms.names().for_each(|cause| own.within = left(cause, &own.within));
+            }
         }
     }
 }

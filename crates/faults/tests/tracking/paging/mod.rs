@@ -1,8 +1,10 @@
 //! Which faults page: in scenes, and in random histories against a model.
 
+mod acceptances;
 mod alerts;
 mod backlog;
 mod bounds;
+mod budgets;
 mod cases;
 mod claims;
 mod copies;
@@ -22,8 +24,8 @@ mod leader;
 mod links;
 mod loops;
 mod many;
-mod model;
 mod networks;
+mod old_debts;
 mod outages;
 mod overlaps;
 mod relays;
@@ -32,7 +34,7 @@ mod resyncs;
 mod retirements;
 mod sight;
 mod stops;
-mod sweeps;
+mod stories;
 mod unheard;
 mod uninstalled;
 mod unmodelled;
