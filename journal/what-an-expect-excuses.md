@@ -54,7 +54,7 @@ The judge allows that only with tiny budgets.
 | 50486 and 50648, with a leak | A finding came back as it was expected, and stayed silent. A mistake had ended just before, and only a sweep ends its lapse |
 | 40648, firewalled with tiny budgets | No black hole's alert named a translated address, though a loop's did. Not traced |
 | 30515, with tiny budgets | A translated address went on paging for an expected cause after a mistake. Not traced |
-| 40548, firewalled with tiny budgets | A port that the firewall always denied was critical. Not traced |
+| 40548, firewalled with tiny budgets | A port that the firewall always denied was critical. Mended since |
 
 A cluster of 2,004 switches and 20,000 prefixes gave these seconds of the verifier's CPU. It was one run each on very busy cores, of 0.8.0's release build and of a development build.
 

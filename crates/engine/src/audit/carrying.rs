@@ -16,6 +16,7 @@ use super::sites::{Mark, Marks, Root, Roots, Site};
 use crate::Engine;
 use crate::area::{Area, areas, clip_to};
 use crate::budget::Job;
+use crate::overlay::rewriters;
 use crate::sets::{Bdd, MatchExcept, Set};
 use crate::store::{Plane, Side};
 use crate::walk::{Class, Comparison, Finding, Upstream, Walker};
@@ -252,7 +253,11 @@ impl<E: Excused> Walk<'_, E> {
         let Some(Site::Loss(name) | Site::Deny(name)) = self.carry.only else {
             return class.plane.tables.switch_ids().collect();
         };
-        let mut upstream = Upstream::of(class.plane.network().switch_id(name).as_slice());
+        // The search follows only the class's own routes, but rewritten packets may come to the site by others.
+        let mut ends = rewriters(class);
+        let site = class.plane.network().switch_id(name).filter(|it| !ends.contains(it));
+        ends.extend(site);
+        let mut upstream = Upstream::of(&ends);
         upstream.extend(walker, class, usize::MAX - 1);
         upstream.switches
     }

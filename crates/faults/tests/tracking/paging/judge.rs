@@ -46,6 +46,8 @@ const PLAIN: Mix = Mix {
     is_unsure: false,
 };
 const FIREWALLED: Mix = Mix { is_firewalled: true, ..PLAIN };
+const LEAKY: Mix = Mix { has_a_leak: true, has_uplink_shuts: true, ..PLAIN };
+const STARVED: Mix = Mix { has_uplink_shuts: true, is_starved: true, ..PLAIN };
 
 struct Trial {
     scene: Scene,
@@ -206,7 +208,17 @@ impl Trial {
         // The bridge's own switch has declared its rack too.
         let is_declared = self.has_a_bridge
             && RACKS[2].parse::<Prefix>().unwrap().holds(header.family, header.dst);
-        if is_declared { due.min(Due::Either) } else { due }
+        if is_declared && kind == Kind::BlackHole { due.min(Due::Either) } else { due }
+    }
+
+    /// A prefix that is wider than the racks' aggregate is named less its longer routes.
+    fn may_mean(&self, named: Prefix, header: &Header) -> bool {
+        let oracle = &self.scene.world.oracle;
+        let has_no_longer_route =
+            |switch| oracle.route_of(switch, header).is_none_or(|it| it.length() <= named.length());
+        named.holds(header.family, header.dst)
+            && (named.length() >= 16
+                || oracle.network().switches().any(|it| has_no_longer_route(it.0)))
     }
 
     /// Returns how many headers had to page, and how many to be silent although they had a finding.
@@ -220,10 +232,7 @@ impl Trial {
             let is_grave =
                 |it: &Value| it["labels"]["severity"] == "critical" || kind == Kind::Inconsistent;
             for (header, story) in &self.stories.all {
-                let names_it = |it| {
-                    is_cut_short(it)
-                        || named(it).iter().any(|own| own.holds(header.family, header.dst))
-                };
+                let names_it = |it| named(it).into_iter().any(|own| self.may_mean(own, header));
                 let due = self.due(header, kind);
                 if due == Due::Yes && !alerts.clone().any(|it| is_grave(it) && names_it(it)) {
                     let dst = header.family.address(header.dst);
@@ -259,11 +268,6 @@ impl Trial {
         }
         Ok(counts)
     }
-}
-
-/// An alert shows only eight of its destinations.
-fn is_cut_short(alert: &Value) -> bool {
-    alert["annotations"]["destinations"].as_str().unwrap().split(", ").count() >= 8
 }
 
 fn named(alert: &Value) -> BTreeSet<Prefix> {
@@ -319,7 +323,7 @@ fn so_it_is_with_both() {
 
 #[test]
 fn so_it_is_with_a_leak() {
-    check_all(Mix { has_a_leak: true, has_uplink_shuts: true, ..PLAIN });
+    check_all(LEAKY);
 }
 
 #[test]
@@ -329,7 +333,7 @@ fn so_it_is_with_hundreds_of_denied_sources() {
 
 #[test]
 fn so_it_is_with_tiny_budgets() {
-    check_all(Mix { has_uplink_shuts: true, is_starved: true, ..PLAIN });
+    check_all(STARVED);
 }
 
 #[test]
@@ -384,11 +388,88 @@ fn a_rewritten_address_pages_beside_a_firewalled_rack() {
 
 #[test]
 fn a_port_that_was_retired_is_no_part_of_a_later_outage() {
-    check(13073, Mix { has_a_leak: true, has_uplink_shuts: true, ..PLAIN }).unwrap();
+    check(13073, LEAKY).unwrap();
 }
 
 #[test]
 fn an_expected_shut_past_the_budget_hides_no_later_outage() {
     check(17171, Mix { has_uplink_shuts: true, is_starved: true, is_unsure: true, ..FIREWALLED })
         .unwrap();
+}
+
+#[test]
+fn a_port_that_was_always_denied_is_no_part_of_the_outage_of_a_translated_address() {
+    check(40548, Mix { is_firewalled: true, ..STARVED }).unwrap();
+}
+
+#[test]
+fn tunnelled_packets_that_are_steered_into_an_expected_fault_page_past_the_budget() {
+    check(17267, Mix { is_firewalled: true, ..STARVED }).unwrap();
+}
+
+/// In this and the next five, a mistake has ended and no sweep has seen that yet.
+#[test]
+#[should_panic = "the black_hole of 10.1.2.0:0 is silent"]
+fn known_issue_a_dead_end_that_returns_as_it_was_expected_should_page() {
+    check(50486, LEAKY).unwrap();
+}
+
+#[test]
+#[should_panic = "the black_hole of 10.1.1.0:0 is silent"]
+fn known_issue_so_should_the_loss_of_an_entry() {
+    check(50648, LEAKY).unwrap();
+}
+
+#[test]
+#[should_panic = "the black_hole of 10.1.2.0:80 is silent"]
+fn known_issue_so_should_that_of_one_port() {
+    check(14570, FIREWALLED).unwrap();
+}
+
+#[test]
+#[should_panic = "the black_hole of 203.0.113.7:0 is silent"]
+fn known_issue_so_should_that_of_a_translated_address() {
+    check(12950, LEAKY).unwrap();
+}
+
+#[test]
+#[should_panic = "the loop of 203.0.113.7:0 is silent"]
+fn known_issue_so_should_a_loop() {
+    check(12406, LEAKY).unwrap();
+}
+
+#[test]
+#[should_panic = "the intent of 10.1.2.0:0 is silent"]
+fn known_issue_so_should_a_broken_intent() {
+    check(14085, FIREWALLED).unwrap();
+}
+
+#[test]
+#[should_panic = "the black_hole of 203.0.113.7:443 is silent"]
+fn known_issue_an_expected_loss_that_cuts_off_should_page_beside_a_loop_past_the_budget() {
+    check(40648, Mix { is_firewalled: true, ..STARVED }).unwrap();
+}
+
+#[test]
+#[should_panic = "a needless page, of {No: 203.0.113.7/32}"]
+fn known_issue_a_translated_address_should_be_silent_after_a_mistake_past_the_budget() {
+    check(30515, STARVED).unwrap();
+}
+
+#[test]
+#[should_panic = "a needless page, of {Mild: 203.0.113.7/32}"]
+fn known_issue_a_port_that_never_worked_should_only_warn_beside_an_outage() {
+    check(14563, FIREWALLED).unwrap();
+}
+
+#[test]
+#[should_panic = "a needless page, of {No: 10.1.2.0/24}"]
+fn known_issue_an_expected_inconsistency_should_be_silent_after_mistakes() {
+    check(16023, Mix { has_a_blocklist: true, ..PLAIN }).unwrap();
+}
+
+#[test]
+#[should_panic = "the black_hole of 10.1.2.0:80 is silent"]
+fn known_issue_a_loss_that_moves_into_an_expected_fault_should_page_past_the_budget() {
+    check(263, STARVED).unwrap();
 }

@@ -27,7 +27,8 @@ pub struct Story {
     pub is_delivered: bool,
     lacks_a_route: bool,
     pub owed: Due,
-    /// Those that were expected and have ended, for as long as the header has had an unexpected one.
+    /// Those that were expected and have ended, for as long as the header has had an unexpected one, and an
+    /// expected change to it stands.
     hidden: BTreeSet<Finding>,
 }
 
@@ -105,7 +106,11 @@ impl Stories {
             if is_taken_back && !is_delivered {
                 story.owed = Due::Either.max(story.owed);
             }
-            if !self.is_starved && story.findings.values().all(|&it| it == Due::No) {
+            let stands = self.undos.iter().any(|(expects, undos)| {
+                expects.iter().any(|it| it.matching.holds(header))
+                    && undos.iter().any(|it| is_rewritten || it.bears_on(header))
+            });
+            if !stands || !self.is_starved && story.findings.values().all(|&it| it == Due::No) {
                 story.hidden.clear();
             }
             story.lacks_a_route = ends.iter().any(|it| it.1 == End::NoRoute);
