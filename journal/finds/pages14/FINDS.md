@@ -9,6 +9,7 @@ Seeds are those of `crates/faults/tests/tracking/paging/judge.rs`, and each open
 |---|---|---|
 | Past a sweep's budget, a mistake steers tunnelled packets into an expected fault, and no alert names them (17267) | The walk upstream of the fault followed only the class's own routes. It missed the switches that send its packets there in another form | Mended: the search also starts at each switch that rewrites the class |
 | Past the budget, an entry's unexpected loss moves into an expected fault by a `safe` step, and its alert ends (263) | By reading, the review takes the verdict's word, which has no new finding. The judge had hidden it | Open |
+| With full budgets, a translated address's alert falls to a warning after an expected change, and stays one in a later outage with no `expect` (0, with denied sources) | The sweep lists the loss as owed, so by reading the fault is in how alerts follow it. The judge had hidden it | Open. `so_it_is_with_hundreds_of_denied_sources` leaves that seed to its expected failure |
 | A port that was always denied is critical (40548) | It was listed with a debt of its address | Mended by another's fix, and now a test |
 | A finding ends in a mistake, comes back as it was expected, and is silent (50486, 50648, 14570, 12950, 12406, 14085) | By reading the histories: only a sweep ends a lapse | Open. The manual says so, and the reviewer's model allows it |
 | Past the budget, an expected loss comes to cut entries off beside a loop, and only the loop pages (40648) | Not traced | Open |
@@ -33,7 +34,7 @@ Each leniency was switched off in turn, on 90 to 300 seeds.
 | Any header, if an alert of its kind had eight destinations | Loosened, and no seed of CI needs it. Removed |
 | Any address inside a prefix that is named "less its longer routes" | Loosened: an alert for the default route spoke for every rack. It now speaks only for addresses that some switch has no longer route for |
 | With tiny budgets, any finding that had ever been expected | Wider than the reviewer's model, which asks that the change still stands. It hid seed 263. Now some expected change to the header must stand, though not the very one |
-| A finding that returns during a mistake of any kind | Justified by that model. It got the same bound |
+| A finding that returns during a mistake of any kind | Justified by that model. It got the same bound, which showed seed 0 |
 | An expected change that was taken back | Justified by that model |
 | An intent or inconsistency that joins one which pages | Justified: the design's stated cost |
 | A rack inside its own switch's bridge | Justified by "Local prefixes" in the manual, but only for black holes. Narrowed to those |
