@@ -10,12 +10,13 @@ use hopcheck_model::{
 };
 
 use super::Surroundings;
-use crate::device::{Device, NextHop, RouteTarget, around, is_dead, whole_port};
+use crate::device::{Device, DeviceRoute, NextHop, RouteTarget, RoutingTable, RuleAction};
+use crate::device::{around, is_dead, whole_port};
 use crate::linux::{Direction, IpNextHop, IpRoute, TwoWayRule, two_way_rules};
 
 const WHY: &str =
     "it needs both directions of a flow, and a neighbour's ECMP may send one round this router";
-/// Past this many for a port, all its shared traffic is in doubt.
+/// Past this many for a port and family, all its shared traffic is in doubt.
 const MOST_MATCHES: usize = 32;
 
 /// The interfaces of these next hops, unless all lead to one neighbour.
@@ -34,7 +35,7 @@ impl Device {
     /// For each interface and family, a prefix that holds all the destinations which it shares.
     pub(super) fn shares(&self, switch: &Switch) -> BTreeMap<(&Name, Family), Prefix> {
         let mut all = BTreeMap::new();
-        for route in &self.routes {
+        for route in self.routes.iter().filter(|it| self.may_look_up(it)) {
             let RouteTarget::Forward(hops) = &route.target else { continue };
             for port in sharing(hops, switch) {
                 let own = all.entry((port, route.dst.family())).or_insert(route.dst);
@@ -42,6 +43,16 @@ impl Device {
             }
         }
         all
+    }
+
+    fn may_look_up(&self, route: &DeviceRoute) -> bool {
+        let may_ask = |action: &RuleAction| match action {
+            RuleAction::Lookup { table, .. } => *table == route.table,
+            other => matches!(other, RuleAction::Unmodelled(_)),
+        };
+        matches!(route.table, RoutingTable::Vrf(_))
+            || (self.route_rules.get(&route.dst.family()))
+                .is_none_or(|all| all.iter().any(|it| may_ask(&it.action)))
     }
 }
 
@@ -100,13 +111,12 @@ pub(super) fn doubts(device: &Device, around: &Surroundings) -> Vec<Unmodelled> 
     let mut doubts = Vec::new();
     for (port, prefixes) in shared {
         for stage in [Stage::In, Stage::Out] {
-            for (flows, id) in harmed_flows(&rules, &whole_port(port), stage) {
+            let flows = harmed_flows(&rules, &whole_port(port), stage);
+            for &dst in &prefixes {
                 // The direction that comes by the port is the one that ECMP spreads.
-                let within = |&dst: &Prefix| {
-                    let coming = Match { dst: Some(dst.into()), ..Match::ANY };
-                    flows.and(&if stage == Stage::In { coming } else { reversed(&coming) })
-                };
-                doubts.extend(prefixes.iter().filter_map(within).map(|matching| {
+                let coming = Match { dst: Some(dst.into()), ..Match::ANY };
+                let spread = if stage == Stage::In { coming } else { reversed(&coming) };
+                doubts.extend(within(&flows, spread).into_iter().map(|(matching, id)| {
                     let ports = Some([port].into_iter().collect());
                     let hook = Some(Hook::Filter { stage, priority: i64::MAX, ports });
                     let id = format!("{id}, beside ECMP on {port}").into();
@@ -134,9 +144,15 @@ fn harmed_flows<'a>(
         let opposite = opposite.filter(|_| rule.harms != Direction::Own).map(|it| reversed(&it));
         own.into_iter().chain(opposite).for_each(|it| _ = flows.entry(it).or_insert(&rule.id));
     }
-    match flows.get(&Match::ANY).or(flows.values().nth(MOST_MATCHES)) {
-        Some(&id) => [(Match::ANY, id)].into(),
-        None => flows,
+    flows
+}
+
+fn within<'a>(flows: &BTreeMap<Match, &'a Name>, spread: Match) -> BTreeMap<Match, &'a Name> {
+    let parts =
+        BTreeMap::from_iter(flows.iter().filter_map(|(it, &id)| Some((it.and(&spread)?, id))));
+    match parts.get(&spread).or(parts.values().nth(MOST_MATCHES)) {
+        Some(&id) => [(spread, id)].into(),
+        None => parts,
     }
 }
 

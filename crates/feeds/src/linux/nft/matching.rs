@@ -3,6 +3,7 @@
 use hopcheck_model::{Family, Masked, Match, Name, Prefix};
 use serde_json::Value;
 
+use super::unasked::ESTABLISHED;
 use super::values::{self, Type};
 use super::{
     CT_MARK, CT_STATE, CT_STATUS, Hook, MARK, NEW, PacketSort, Ruleset, UNTRACKED, one_or_many,
@@ -23,6 +24,7 @@ enum LeftOperand {
     State,
     Variable(Name),
     TcpFlags,
+    Direction,
     /// What it is in the first packet of a flow.
     Constant(u128),
 }
@@ -79,7 +81,7 @@ fn field(left: &Value) -> Option<(LeftOperand, Type)> {
         ("ct", "state", _) => (LeftOperand::State, Type::State),
         ("ct", "status", _) => (LeftOperand::Variable(CT_STATUS), Type::Status),
         ("ct", "mark", _) => (LeftOperand::Variable(CT_MARK), Type::Number),
-        ("ct", "direction", _) => (LeftOperand::Constant(0), Type::Direction),
+        ("ct", "direction", _) => (LeftOperand::Direction, Type::Direction),
         ("numgen", ..) if object["mod"] == 1 => {
             (LeftOperand::Constant(object["offset"].as_u64().unwrap_or(0).into()), Type::Number)
         }
@@ -181,6 +183,10 @@ fn by_number(
     Some(match field {
         LeftOperand::Number(number) => number.cases(mask, &ranges),
         LeftOperand::Constant(value) => Vec::from_iter(passes(value).then(Case::default)),
+        LeftOperand::Direction => {
+            let direction = matches!(reading, PacketSort::Reply(_)).into();
+            Vec::from_iter(passes(direction).then(Case::default))
+        }
         LeftOperand::TcpFlags => {
             const SYN: u128 = 0x02;
             const ACK: u128 = 0x10;
@@ -195,7 +201,11 @@ fn by_number(
         LeftOperand::Variable(variable) => vec![Test { variable, mask, ranges }.into()],
         LeftOperand::State => {
             // In every reading, the variable has `NEW` for a packet that is tracked.
-            let tracked = if let PacketSort::Later(state) = reading { state } else { NEW };
+            let tracked = match reading {
+                PacketSort::Later(state) => state,
+                PacketSort::Reply(_) => ESTABLISHED,
+                _ => NEW,
+            };
             let states = [(0, 1), (NEW, tracked), (UNTRACKED, UNTRACKED)].into_iter();
             let states = states.filter(|it| passes(it.1)).map(|it| it.0);
             let ranges = Vec::from_iter(states.map(|it| (it, it)));

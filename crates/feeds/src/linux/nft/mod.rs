@@ -44,6 +44,8 @@ const UNSURE: u128 = 0x40 | 0x80 | 0x100 | 0x2000;
 /// The bits of `ct status` that say that NAT has changed the connection.
 pub(super) const SNAT: u128 = 0x10;
 pub(super) const DNAT: u128 = 0x20;
+/// `seen-reply`, `assured` and `confirmed`.
+const ANSWERED: u128 = 0x2 | 0x4 | 0x8;
 const CONNTRACK_PRIORITY: i64 = -200;
 
 /// Where a chain acts on routed packets, in the order in which they come there.
@@ -83,6 +85,8 @@ enum PacketSort {
     Routed,
     /// Those that follow it, in this `ct state`.
     Later(u128),
+    /// The answers in a flow that the router has seen whole, with this `ct mark`.
+    Reply(u128),
     /// TCP's later ones, where the router hasn't seen the other direction. It tracks them as new, or finds them invalid.
     OneWay {
         is_tracked: bool,
@@ -171,11 +175,13 @@ struct BaseChain {
 fn in_order(bases: &[BaseChain], reading: PacketSort, reverses_ties: bool) -> Hooks {
     let status =
         RuleStep::Assign { variable: CT_STATUS, mask: UNSURE, value: policy::Value::Unknown };
-    let track = ChainRule::new(
-        "",
-        Test::equals(CT_STATE, u128::MAX, 0),
-        [RuleStep::assign(CT_STATE, NEW), status],
-    );
+    let mut steps = vec![RuleStep::assign(CT_STATE, NEW), status];
+    if let PacketSort::Reply(mark) = reading {
+        let value = policy::Value::Constant(ANSWERED);
+        steps.push(RuleStep::Assign { variable: CT_STATUS, mask: ANSWERED, value });
+        steps.push(RuleStep::assign(CT_MARK, mark));
+    }
+    let track = ChainRule::new("", Test::equals(CT_STATE, u128::MAX, 0), steps);
     let conntrack = BaseChain {
         hook: if matches!(reading, PacketSort::Own) { Hook::Output } else { Hook::Prerouting },
         priority: (CONNTRACK_PRIORITY, i64::MIN),
@@ -420,7 +426,10 @@ impl<'a> Ruleset<'a> {
             Hook::Input | Hook::Output
                 if matches!(
                     self.reading,
-                    PacketSort::Routed | PacketSort::Later(_) | PacketSort::OneWay { .. }
+                    PacketSort::Routed
+                        | PacketSort::Later(_)
+                        | PacketSort::Reply(_)
+                        | PacketSort::OneWay { .. }
                 ) =>
             {
                 return self.tunnelled(hook);

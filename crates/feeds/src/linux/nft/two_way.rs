@@ -1,12 +1,13 @@
 //! The rules that act otherwise on a flow of which the router sees only one direction.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Interval, Match, Name};
 use serde_json::Value;
 
 use super::PacketSort;
-use super::unasked::{Chains, Dropped, ESTABLISHED};
+use super::unasked::{Chains, Dropped, mentions};
+use super::values::Type;
 use crate::device::{Device, host};
 use crate::policy::{Case, Condition, Field, Ports};
 
@@ -31,30 +32,54 @@ pub(crate) enum Direction {
 
 /// No UDP packet is invalid for want of the other direction.
 const ALL_BUT_UDP: [(u16, u16); 2] = [(0, 16), (18, 255)];
+/// Each costs a walk of the chains. With more, any drop may be for want of a direction.
+const MOST_MARKS: usize = 16;
 
 pub(in crate::linux) fn is_stateful(objects: &[Value]) -> bool {
-    let mut rules = objects.iter().filter_map(|it| it.get("rule")).map(|it| it["expr"].to_string());
-    rules.any(|it| it.contains(r#""ct":"#) || it.contains(r#""dnat":"#))
+    mentions(objects, &[r#""ct":"#, r#""dnat":"#])
+}
+
+/// The marks that a flow may have by the time of its reply: none, or a constant that some rule writes to a mark.
+fn connection_marks(objects: &[Value]) -> BTreeSet<u128> {
+    let statements = objects.iter().filter_map(|it| it["rule"]["expr"].as_array()).flatten();
+    let writes = statements.map(|it| &it["mangle"]);
+    let writes_to = |write: &Value, kind: &str| write["key"][kind]["key"] == "mark";
+    let marks_flows = writes.clone().any(|it| writes_to(it, "ct"));
+    let writes = writes.filter(|it| marks_flows && (writes_to(it, "ct") || writes_to(it, "meta")));
+    let constants = writes.map(|it| &it["value"]).flat_map(|it| [it, &it["^"][1], &it["|"][1]]);
+    constants.filter_map(|it| Type::Number.number(it)).chain([0]).collect()
+}
+
+/// What is dropped even in a whole flow, whatever its mark, isn't dropped for want of a direction.
+fn dropped_anyway(replies: &[Chains], packets: &Condition, port: &Name) -> Vec<Dropped> {
+    let mut readings = replies.iter().map(|it| it.drops(packets, port));
+    let mut drops = readings.next().unwrap_or_default();
+    for others in readings {
+        drops.retain(|drop| others.iter().any(|it| it.packets.covers(&drop.packets)));
+    }
+    drops
 }
 
 /// It costs several walks of the chains, so only a router that can be bypassed asks.
 pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
     let objects = device.stateful_rules.as_deref().map_or(&[][..], |it| it);
     let readings = [
-        PacketSort::Later(ESTABLISHED),
         PacketSort::Routed,
         PacketSort::OneWay { is_tracked: true },
         PacketSort::OneWay { is_tracked: false },
     ];
-    let [Ok(whole), Ok(first), Ok(picked_up), Ok(invalid)] =
+    let [Ok(first), Ok(picked_up), Ok(invalid)] =
         readings.map(|it| Chains::read(device, objects, it))
     else {
         return Vec::new();
     };
+    let marks = Some(connection_marks(objects)).filter(|it| it.len() <= MOST_MARKS);
+    let read = |mark| Chains::read(device, objects, PacketSort::Reply(mark)).ok();
+    let replies = Vec::from_iter(marks.into_iter().flatten().filter_map(read));
     let ports = Vec::from_iter(device.ports().filter(|it| it.1.part_of.is_none()).map(|it| it.0));
     let arriving = Case::arriving(ports.iter().map(|&it| it.clone())).condition;
     let tells_ports_apart =
-        [&whole, &first, &picked_up, &invalid].iter().any(|it| it.names_leaving_ports());
+        replies.iter().chain([&first, &picked_up, &invalid]).any(Chains::names_leaving_ports);
     let mut rules = Vec::new();
     for &port in ports.iter().take(if tells_ports_apart { usize::MAX } else { 1 }) {
         let rule = |id, Condition { matching, arrivals }, leaving, harms| {
@@ -62,12 +87,14 @@ pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
             TwoWayRule { id, arriving: matching, leaving, arrivals, departure, harms }
         };
         let mut known = BTreeMap::<Name, Vec<Condition>>::new();
+        for drop in dropped_anyway(&replies, &arriving, port) {
+            known.entry(drop.rule).or_default().push(drop.packets);
+        }
         for (chains, harms) in [
-            (&whole, None),
             // A reply that begins a flow here is judged like any first packet.
-            (&first, Some(Direction::Opposite)),
-            (&picked_up, Some(Direction::Either)),
-            (&invalid, Some(Direction::Either)),
+            (&first, Direction::Opposite),
+            (&picked_up, Direction::Either),
+            (&invalid, Direction::Either),
         ] {
             let mut drops = chains.drops(&arriving, port);
             drops.retain(|drop| {
@@ -77,13 +104,11 @@ pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
             });
             for Dropped { rule: id, packets } in drops {
                 let protocols =
-                    if harms == Some(Direction::Either) { &ALL_BUT_UDP[..] } else { &[(0, 255)] };
+                    if harms == Direction::Either { &ALL_BUT_UDP[..] } else { &[(0, 255)] };
                 let parts = protocols.iter().filter_map(|&(first, last)| {
                     packets.and(&Match { proto: Interval::new(first, last), ..Match::ANY }.into())
                 });
-                rules.extend(
-                    parts.filter_map(|it| Some(rule(id.clone(), it.clone(), it.matching, harms?))),
-                );
+                rules.extend(parts.map(|it| rule(id.clone(), it.clone(), it.matching, harms)));
                 known.entry(id).or_default().push(packets);
             }
         }

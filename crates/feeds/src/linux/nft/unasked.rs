@@ -75,6 +75,11 @@ impl Chains {
     }
 }
 
+pub(super) fn mentions(objects: &[Value], texts: &[&str]) -> bool {
+    let mut rules = objects.iter().filter_map(|it| it.get("rule")).map(|it| it["expr"].to_string());
+    rules.any(|rule| texts.iter().any(|it| rule.contains(it)))
+}
+
 fn on(stage: Stage, ports: Option<PortSet>) -> Option<Hook> {
     Some(Hook::Filter { stage, priority: i64::MAX, ports })
 }
@@ -118,16 +123,17 @@ pub(super) fn doubt_bridged(device: &mut Device, objects: &[Value]) -> anyhow::R
     Ok(())
 }
 
-/// Doubts the packets for which a rule drops only `established` or `related` ones.
+/// Doubts the packets for which a rule drops only `established` or `related` ones, or only replies.
 pub(super) fn doubt_later_packets(device: &mut Device, objects: &[Value]) -> anyhow::Result<()> {
-    let mut rules = objects.iter().filter_map(|it| it.get("rule"));
-    if !rules.any(|it| it["expr"].to_string().contains(r#""key":"state""#)) {
+    let knows_replies = mentions(objects, &[r#""key":"direction""#, r#""key":"status""#]);
+    if !knows_replies && !mentions(objects, &[r#""key":"state""#]) {
         return Ok(());
     }
     let first = Chains::read(device, objects, PacketSort::Routed)?;
+    let later = [ESTABLISHED, RELATED].map(PacketSort::Later).into_iter();
+    let later = later.chain(knows_replies.then_some(PacketSort::Reply(0)));
     let later =
-        [ESTABLISHED, RELATED].map(|it| Chains::read(device, objects, PacketSort::Later(it)));
-    let later = later.into_iter().collect::<anyhow::Result<Vec<_>>>()?;
+        later.map(|it| Chains::read(device, objects, it)).collect::<anyhow::Result<Vec<_>>>()?;
     let ports = Vec::from_iter(device.ports().map(|it| it.0.clone()));
     let arriving = Case::arriving(device.interfaces.keys().cloned()).condition;
     let departures = match later.iter().chain([&first]).any(Chains::names_leaving_ports) {

@@ -276,6 +276,12 @@ fn a_rule_that_needs_both_directions_is_in_doubt_beside_ecmp() {
         on_spines(&forward_chain("ct state established accept; iifname to-a accept; drop")),
         on_spines(&forward_chain("ct state vmap { new : accept, established : accept }; drop")),
         on_spines("iptables-legacy -A FORWARD -m conntrack --ctstate INVALID -j DROP"),
+        on_spines(&forward_chain("iifname to-a accept; ct direction reply accept; drop")),
+        on_spines(&forward_chain("iifname to-a accept; ct status seen-reply accept; drop")),
+        on_spines(&forward_chain("iifname to-a ct mark set 1; ct mark 1 accept; drop")),
+        on_spines(
+            "ipt='iptables-legacy -A FORWARD'; $ipt -i to-a -j CONNMARK --set-mark 2; $ipt -m connmark --mark 2 -j ACCEPT; $ipt -j DROP",
+        ),
         format!(
             "s1: {}\na: ip route replace 10.1.2.0/24 via 10.0.1.1",
             forward_chain("ct state invalid drop")
@@ -298,4 +304,34 @@ fn it_is_firm_on_a_router_that_no_flow_goes_round() {
         ),
     ];
     play(Lab::with_two_spines, HOST, true, &scripts.each_ref().map(String::as_str));
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn many_such_rules_for_other_flows_leave_it_firm() {
+    let rules = (1..40).map(|it| format!("ip6 daddr fd09:{it}::1 ct state invalid drop"));
+    let script = on_spines(&forward_chain(&Vec::from_iter(rules).join("; ")));
+    play(Lab::with_two_spines, HOST, true, &[&script]);
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn ecmp_in_another_table_counts_only_if_a_rule_looks_there() {
+    let apart = format!(
+        "{}
+        a: ip route replace 10.1.2.0/24 via 10.0.1.1
+        b: ip route replace 10.1.1.0/24 via 10.0.1.3
+        a: ip route add 10.1.2.0/24 table 100 nexthop via 10.0.1.1 nexthop via 10.0.2.1",
+        on_spines(&forward_chain("ct state invalid drop"))
+    );
+    play(Lab::with_two_spines, HOST, true, &[&apart]);
+    play(Lab::with_two_spines, HOST, false, &[&format!("{apart}\na: ip rule add lookup 100")]);
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn a_rule_that_drops_only_replies_is_in_doubt() {
+    let scripts = ["ct direction reply drop", "ct status seen-reply drop"]
+        .map(|it| format!("b: {}", forward_chain(it)));
+    play(Lab::with_two_spines, HOST, false, &scripts.each_ref().map(String::as_str));
 }

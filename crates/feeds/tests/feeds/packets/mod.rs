@@ -113,8 +113,7 @@ impl Tally {
     ) -> Result<(), String> {
         for probe in probes {
             let trace = model.trace(&probe.packet());
-            // A probe is a flow's first packet, whose path doesn't depend on the other direction.
-            if trace.unmodelled.iter().any(|it| !it.contains("needs both directions")) {
+            if !trace.unmodelled.is_empty() {
                 self.unknown += 1;
                 continue;
             }
