@@ -11,7 +11,7 @@ A model tester ran a debug build of 0.9.0-dev, beside 0.8.0, on 34 Linux scenes 
 | With single-path routes, packets go by `s2` and replies by `s1`, which has `ct state invalid drop`. The trace is firm, and 0 of 8 connections are made | Known. `s1` has both routes, so its own tables look like those of a symmetric network. It takes the neighbours' whole tables, or doubting every backup path | Open |
 | A gNMI switch that says `state-synced/ipv6-unicast` is false makes a port's shut `unknown`, even if no switch has IPv6 routes | It may be true. 0.8.0 doubted the whole switch | Left |
 
-The mended ones have tests in feeds' `packets::knobs`, and each of those was seen to fail. By reading, a `ct mark` that is computed from a packet, and no constant, is still taken for 0 in a reply.
+The mended ones have tests in feeds' `packets::knobs`, and each test was seen to fail, at its first new case. By reading, a `ct mark` that is computed from a packet, and no constant, is still taken for 0 in a reply.
 
 ## What held
 
