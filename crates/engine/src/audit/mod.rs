@@ -1,16 +1,17 @@
 //! The faults that stand, by root cause: the proof says where they can lie, and the core lists them.
 
+mod carrying;
 mod causes;
 mod classes;
 mod deliveries;
 mod excuses;
 mod extents;
-mod growth;
 mod header;
 mod local;
 mod search;
+mod sites;
 
-use hopcheck_core::Causes;
+use hopcheck_core::{Causes, KINDS};
 use hopcheck_model::{Fault, Match};
 use serde::{Deserialize, Serialize};
 
@@ -19,11 +20,13 @@ use crate::budget::Job;
 use crate::panics::planted;
 use crate::store::{Dest, Plane};
 use crate::walk::Walker;
+pub use carrying::{Carried, Carry, Excused, SiteCauses};
 use causes::Standing;
 use classes::Auditor;
-pub use deliveries::Bounded;
+pub use deliveries::{Bounded, Inquiry, Piece};
 pub use excuses::Excuses;
-pub use extents::{Deliveries, Extent};
+pub use extents::Extent;
+pub use sites::Site;
 
 /// An area with more classes than this that are too complex is listed as a whole.
 const MOST_UNFINISHED: usize = 64;
@@ -60,7 +63,7 @@ fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audi
     let mut areas = clip(plane, Area::of(plane, &Match::ANY).collect());
     let mut affordable = usize::MAX;
     if excuses.is_none() || plane.settings.shortcuts {
-        areas = search::search(plane, &mut walker.core, (&areas, excuses), &mut known);
+        areas = search::search(plane, &mut walker.core, (&areas, excuses), &KINDS, &mut known);
         affordable = MOST_VISITS / plane.network().switch_slots().max(1);
         let classes =
             areas.iter().map(|it| 1 + plane.classes_inside(it.dest).take(affordable).count());
