@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Error, Ledger};
-use hopcheck_model::{Name, Network, Position, Prefix};
+use hopcheck_model::{Header, Kind, Name, Network, Position, Prefix};
 use serde::{Deserialize, Serialize};
 
 use super::Pages;
+use super::outage::Outage;
 use super::sample::Sample;
 use crate::sweep::debts_ahead;
 use crate::{network_of, step_at};
@@ -29,14 +30,27 @@ pub struct Loss {
 
 impl Loss {
     /// `None` if nothing of it is owed.
-    pub(super) fn of(sample: &Sample, pages: &Pages, network: &Network) -> Option<Self> {
-        let Pages { debts, ahead, .. } = pages;
+    pub(super) fn of(outage: &Outage, pages: &Pages, network: &Network) -> Option<Self> {
+        let (Pages { debts, ahead, .. }, sample) = (pages, &outage.sample);
         // Its destination may have been lost before the step that it blames.
         let header = sample.header().resolve(network);
         let first = header.and_then(|it| ahead.owed_since(&it)).map(|it| it.position);
         let steps = sample.steps.iter().map(|it| it.position).chain(first);
-        let owed =
+        let mut owed =
             BTreeSet::from_iter(steps.flat_map(|it| debts.owed_by(it).chain(ahead.owed_by(it))));
+        // What a deny had ended is listed by its root cause, and so under no step.
+        if sample.probe.kind == Kind::BlackHole && !sample.is_mild {
+            let mut named = sample.losses(debts, network);
+            named.retain(|it| !owed.contains(it));
+            let since = named.iter().filter_map(|&(vrf, dst)| {
+                debts.owed_since(&Header::to(vrf, dst.family(), dst.bits())).map(|it| it.position)
+            });
+            let all = BTreeSet::from_iter(since).into_iter().flat_map(|it| debts.owed_by(it));
+            let may_be_any = sample.steps.is_empty() && outage.may_have_unnamed();
+            owed.extend(all.filter(|&(vrf, dst)| {
+                may_be_any || sample.part.touches(vrf, dst) || named.contains(&(vrf, dst))
+            }));
+        }
         let named = owed.into_iter().map(|(vrf, dst)| (network.vrf_name(vrf), dst));
         Self::new(sample.opened.switch.clone(), named)
     }

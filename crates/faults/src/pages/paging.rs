@@ -42,7 +42,7 @@ impl Pages {
     pub fn paging(&self, head: &Head) -> Paging {
         let network = head.setup.as_ref().map(|it| &it.network);
         let alerts = self.outages.iter().map(|it| Alert {
-            loss: network.and_then(|network| Loss::of(&it.sample, self, network)),
+            loss: network.and_then(|network| Loss::of(it, self, network)),
             ..it.alert()
         });
         let standing = self.outages.iter().filter(|it| it.mended_at.is_none());

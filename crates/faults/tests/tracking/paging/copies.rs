@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use super::cases::Scene;
 use super::restores::{NEW, deliver};
 use super::resyncs::tables_of;
-use super::world::{change, route, unroute};
+use super::world::{change, port, route, unroute};
 
 const SWITCHES: [&str; 4] = ["tor1", "tor2", "spine1", "spine2"];
 
@@ -160,6 +160,65 @@ fn an_expect_that_was_lost_pages_until_it_is_waived() {
     assert_eq!(finish(scene, &lost), 1);
     scene.waive(NEW);
     assert_eq!(scene.settle(), 0);
+}
+
+/// tor2 shuts its hosts' port with an `expect`, and all switches withdraw the prefix.
+fn behind_a_shut() -> Scene {
+    let mut scene = after(&[]);
+    scene.world.submit_with_expect("tor2", port("h", false), json!({}));
+    assert_eq!(play(&mut scene, &[Lose]), 0);
+    scene
+}
+
+#[test]
+#[should_panic = "nothing pages for it"]
+fn known_issue_a_new_prefix_behind_a_shut_whose_expect_was_lost_pages() {
+    let (lost, backup) = (behind_a_shut(), Scene::new(Default::default()));
+    // The port came up while the log was down, so no step opens it.
+    let scene = &mut restore(Scene::new(Default::default()), &lost);
+    finish(scene, &backup);
+    assert_eq!(named(scene), [NEW.into()].into(), "nothing pages for it");
+    assert_eq!(play(scene, &[Deliver]), 0);
+}
+
+#[test]
+fn one_behind_a_shut_that_the_backup_expects_waits_for_its_port() {
+    let mut lost = behind_a_shut();
+    lost.lead("spine2", NEW, &["t2"]);
+    lost.world.submit("spine2", vec![unroute(NEW)]);
+    lost.settle();
+    let scene = &mut restore(behind_a_shut(), &lost);
+    assert_eq!(finish(scene, &lost), 0);
+    scene.world.submit("tor2", port("h", true));
+    assert_eq!(play(scene, &[]), 1);
+}
+
+#[test]
+fn an_alertmanager_alone_keeps_the_page_for_new_prefixes_that_were_lost_behind_a_deny() {
+    let all = Vec::from_iter((0..40).map(|it| format!("10.9.{}.0/24", 2 * it)));
+    let mut lost = Scene::new(Default::default());
+    all.iter().for_each(|it| deliver(&mut lost, it));
+    lost.settle();
+    let deny = json!({
+        "op": "set_filter", "id": "f", "priority": 9, "match": {"dst": "10.9.0.0/16"}, "action": "deny",
+    });
+    lost.world.submit("tor2", vec![deny]);
+    assert_eq!(play(&mut lost, &[]), 0);
+    for switch in ["tor1", "spine1", "tor2"] {
+        lost.world.submit(switch, all.iter().map(|it| unroute(it)).collect());
+    }
+    assert_ne!(play(&mut lost, &[]), 0);
+
+    let scene = &mut begin(Scene::new(Default::default()), &lost);
+    scene.leader.take_listing(lost.leader.listing(0), scene.now_ms);
+    play(scene, &[]);
+    assert_ne!(finish(scene, &lost), 0);
+    all[..39].iter().for_each(|it| deliver(scene, it));
+    play(scene, &[]);
+    assert_eq!(named(scene), [all[39].clone()].into());
+    // A deny is no outage.
+    deliver(scene, &all[39]);
+    assert_eq!(play(scene, &[]), 0);
 }
 
 #[test]
