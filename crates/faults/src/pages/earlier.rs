@@ -86,7 +86,9 @@ impl Pages {
         let mut debts = Vec::new();
         for Inherited { source } in self.inherited.drain(..) {
             debts.extend(match source {
-                Source::Record(record) => sweep::Inherited::of_record(&record, 0, false),
+                Source::Record(record) => {
+                    sweep::Inherited::of_record(&record, 0, record.swept(), false)
+                }
                 Source::Alert { loss, starts_ms } => of_alert(loss, starts_ms),
             });
         }

@@ -169,7 +169,7 @@ impl Pages {
         }
         self.inheritance.unexpected.extend(unexpected);
         copy.debts.append(copy.ahead);
-        debts.extend(Inherited::of_record(&copy.debts, generation, is_known));
+        debts.extend(Inherited::of_record(&copy.debts, generation, fork, is_known));
         self.inheritance.add(debts);
         self.is_stale = true;
     }

@@ -57,7 +57,8 @@ struct Terms {
 
 impl Inherited {
     /// What a record of this generation owes. If its own steps are `known`, only what it had inherited itself.
-    pub fn of_record(debts: &Debts, generation: u64, is_known: bool) -> Vec<Self> {
+    /// Its steps after the `fork` are lost, so a shut that one of them expected holds nothing back.
+    pub fn of_record(debts: &Debts, generation: u64, fork: Position, is_known: bool) -> Vec<Self> {
         let mut all = Vec::new();
         for owed in debts.owed.iter().filter(|it| it.is_adopted || !is_known) {
             let mut by_vrf = BTreeMap::<_, Vec<_>>::new();
@@ -65,7 +66,8 @@ impl Inherited {
             for (vrf, parts) in by_vrf {
                 let Some(vrf) = debts.vrfs.get(vrf.index()).cloned() else { continue };
                 let generation = generation.saturating_sub(owed.is_adopted.into());
-                let owed = Owed { parts, is_adopted: true, ..owed.clone() };
+                let shut = if owed.since.position > fork { Vec::new() } else { owed.shut.clone() };
+                let owed = Owed { parts, shut, is_adopted: true, ..owed.clone() };
                 all.push(Self { generation, vrf, has_paged: false, owed });
             }
         }

@@ -171,13 +171,12 @@ fn behind_a_shut() -> Scene {
 }
 
 #[test]
-#[should_panic = "nothing pages for it"]
-fn known_issue_a_new_prefix_behind_a_shut_whose_expect_was_lost_pages() {
+fn a_new_prefix_behind_a_shut_whose_expect_was_lost_pages() {
     let (lost, backup) = (behind_a_shut(), Scene::new(Default::default()));
     // The port came up while the log was down, so no step opens it.
     let scene = &mut restore(Scene::new(Default::default()), &lost);
     finish(scene, &backup);
-    assert_eq!(named(scene), [NEW.into()].into(), "nothing pages for it");
+    assert_eq!(named(scene), [NEW.into()].into());
     assert_eq!(play(scene, &[Deliver]), 0);
 }
 
