@@ -12,7 +12,7 @@ by the log's loss at every pair of places. It ran plain, firewalled and translat
 3. **The manual promised too much. Reworded, and still silent.** A copy holds debts, and not what was delivered. So a prefix that the backup neither delivers nor owes, and that
    is lost while the log is down, doesn't page, although the lost log saw it delivered. Racks 0, 9, 14, 16, 23, 28, 30 and 51 of `stories.py` show it.
 
-Both fixes have tests in `paging/copies.rs` that were seen to fail. The scripts were not run again on a build with the fixes.
+Both fixes have tests in `paging/copies.rs` that were seen to fail. With the fixes, `loss-behind-a-deny.py` passes, rack 2 of `stories.py` pages, and the fuzzer passes seed 1404.
 
 ## What held
 
@@ -20,7 +20,7 @@ Both fixes have tests in `paging/copies.rs` that were seen to fail. The scripts 
 - No healthy rack paged in `stories.py`, and every rack's alert ended with its repair.
 
 `stories.py` still exits with 1. Its base has a fault of its own, "spine has no route" for 0.0.0.0/0. A loss behind a deny has that root cause too, and the firing alert
-doesn't name it (racks 53 to 59; not traced further). Without that base fault, and with a disk left, `loss-behind-a-deny.py` pages for each.
+doesn't name it (racks 53, 55 and 58; not traced further). Without that base fault, and with a disk left, `loss-behind-a-deny.py` pages for each.
 
 ## Altered tests
 
