@@ -48,7 +48,9 @@ fn progress_stays_before_a_span_and_never_goes_back_for_one() {
     {
         let (span_us, ops) = ((time_us - earliest_us) as u32, vec![added(number)]);
         scene.reporter.handle_observed(Observed { time_us, span_us, ops, ..Observed::default() });
-        scene.settle();
+        // Settling would add word that nothing more has happened, which lets progress go on.
+        scene.sent().into_iter().for_each(|it| assert!(scene.deliver(it)));
+        assert_eq!(scene.log.last().unwrap().ops, [added(number)]);
         assert_eq!(scene.log.last().unwrap().earliest_us(), Some(earliest_us));
         assert_eq!(scene.reporter.progress().unwrap().time_us, 11_999);
     }
