@@ -56,6 +56,22 @@ pub(crate) fn steps_in(
     Ok(steps.map(|(position, (step, stamp))| Placed { position, step, stamp }).collect())
 }
 
+/// The verdicts of a range of steps, read together since they share their pages.
+pub(crate) struct StoredVerdicts {
+    pub first: Position,
+    mark: Position,
+    exceptions: BTreeMap<Position, Judgement>,
+}
+
+impl StoredVerdicts {
+    /// `None` if it isn't stored yet.
+    pub fn take(&mut self, position: Position) -> Option<Judgement> {
+        self.exceptions
+            .remove(&position)
+            .or_else(|| (position <= self.mark).then(Judgement::default))
+    }
+}
+
 impl Ledger {
     /// The steps after a position. The iterator pins nothing, and after it has returned `None` at
     /// the latest step it goes on with any that come later.
@@ -107,10 +123,16 @@ impl Ledger {
 
     /// The verdict of the step at a position, or `None` if it isn't stored yet.
     pub fn verdict(&self, position: Position) -> Result<Option<Judgement>, Error> {
+        Ok(self.stored_verdicts(position..=position)?.take(position))
+    }
+
+    pub(crate) fn stored_verdicts(
+        &self,
+        range: RangeInclusive<Position>,
+    ) -> Result<StoredVerdicts, Error> {
         // Read first, the mark can't pass an exception that the search misses.
-        let stored = position <= self.state().head.stored;
-        let exception = self.exceptions(position..=position)?.remove(&position);
-        Ok(exception.or_else(|| stored.then(Judgement::default)))
+        let mark = self.state().head.stored;
+        Ok(StoredVerdicts { first: *range.start(), mark, exceptions: self.exceptions(range)? })
     }
 
     /// The stored verdicts in a range that aren't plainly safe, and the safe ones that were stored ahead of

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hopcheck_model::{Change, Masked, Name, Op, Outcome, Position, Prefix, SwitchId, Verdict};
 
+use crate::history::StoredVerdicts;
 use crate::pages::{Span, Stream, encoded_records};
 use crate::part::Part;
 use crate::terms::{self, Term, dst_of};
@@ -331,6 +332,8 @@ impl<F: FnMut(Position, Record) -> ControlFlow<()>> Search<'_, F> {
     ) -> Result<Option<Position>, Error> {
         let query = self.query;
         let records: Vec<_> = encoded_records(page).collect::<Result<_, _>>()?;
+        let lowest = records.first().map_or(Position(0), |it| it.0).max(*query.positions.start());
+        let mut verdicts: Option<StoredVerdicts> = None;
         for (position, bytes) in records.into_iter().rev() {
             if !query.positions.contains(&position) || !may_match(position) {
                 continue;
@@ -339,11 +342,16 @@ impl<F: FnMut(Position, Record) -> ControlFlow<()>> Search<'_, F> {
             let mut record = Record::decode(bytes)?;
             if query.picks_record(&record) {
                 if !query.turned_down {
-                    record.verdict = match self.ledger.verdict(position) {
-                        // Retention has overtaken the search.
-                        Err(Error::NotRetained { .. }) => return Ok(None),
-                        judged => judged?.map(|it| Verdict::of_step(position, it)),
-                    };
+                    if verdicts.as_ref().is_none_or(|it| position < it.first) {
+                        let first = lowest.max(self.ledger.oldest().next()).min(position);
+                        verdicts = match self.ledger.stored_verdicts(first..=position) {
+                            // Retention has overtaken the search.
+                            Err(Error::NotRetained { .. }) => return Ok(None),
+                            read => Some(read?),
+                        };
+                    }
+                    let judged = verdicts.as_mut().and_then(|it| it.take(position));
+                    record.verdict = judged.map(|it| Verdict::of_step(position, it));
                 }
                 let is_wanted = query.picks_result(position, &record);
                 if is_wanted && (self.visit)(position, record).is_break() {
