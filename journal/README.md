@@ -33,6 +33,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [election-timers](election-timers.md), [log-outages](log-outages.md): quick failovers, and five log nodes.
 - [old-disk](old-disk.md): a node asks its peers before it trusts its disk.
 - [the-file-names-the-log](the-file-names-the-log.md), [restores](restores.md), [debts-through-a-restore](debts-through-a-restore.md): which log wins after a restore, what clients are told, and what goes on paging.
+- [verdicts-are-stored-first](verdicts-are-stored-first.md): one more round of the log, so that no failover alters a verdict.
 
 ## The cluster and its speed
 
@@ -52,7 +53,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 ## The gate
 
 - [gate](gate.md), [gate-by-conflicts](gate-by-conflicts.md), [gate-and-stalls](gate-and-stalls.md): how gated changes are scheduled.
-- [installs](installs.md): waiting until a change is clear to install.
+- [installs](installs.md), [installs-on-evidence](installs-on-evidence.md): waiting until a change is clear to install.
 - [keys-and-typos](keys-and-typos.md): retries, undo and typos.
 - [planning](planning.md): safe orders.
 - [blind-switches](blind-switches.md), [owed-reports](owed-reports.md), [silent-switches](silent-switches.md): what makes a blind spot, and what passes beside one.
@@ -64,6 +65,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [time-order](time-order.md), [timed-backlogs](timed-backlogs.md): changes are put in time order before they are checked.
 - [one-measured-time](one-measured-time.md), [time-that-does-not-step](time-that-does-not-step.md), [doubted-spans](doubted-spans.md), [sign-offs-in-an-outage](sign-offs-in-an-outage.md): one measured clock.
 - [doubts-and-rewinds](doubts-and-rewinds.md), [no-silent-endings](no-silent-endings.md): suspicions, and how each ends.
+- [spans](spans.md): a step has an earliest and a latest time.
 - [close-changes](close-changes.md), [crowds](crowds.md): every order that the clocks allow, and why no fault is missed.
 - [rewind-costs](rewind-costs.md), [late-findings-on-time](late-findings-on-time.md), [timed-waves-on-the-new-engine](timed-waves-on-the-new-engine.md): keeping rewinds cheap.
 
@@ -73,11 +75,13 @@ Where one ends with a section called **Reference**, that has internals and rare 
 
 - [pages-from-what-is-owed](pages-from-what-is-owed.md), [samples-and-alerts](samples-and-alerts.md): what pages. [denies-and-overlaps](denies-and-overlaps.md), [past-the-bounds-of-a-sweep](past-the-bounds-of-a-sweep.md), [two-faults-of-one-class](two-faults-of-one-class.md) and [extents-of-faults](extents-of-faults.md) complete it.
 - [alerts-follow-destinations](alerts-follow-destinations.md), [alert-delivery](alert-delivery.md): what one alert is, and how it is posted.
+- [what-an-expect-excuses](what-an-expect-excuses.md), [a-header-is-owed-until-it-is-delivered](a-header-is-owed-until-it-is-delivered.md): a sweep's two inputs, by the engine's word. They replace what the entries above say of acceptances and debts.
+- [restores-inherit-no-silence](restores-inherit-no-silence.md), which replaces [debts-through-a-restore](debts-through-a-restore.md), and [a-serial-for-each-alert](a-serial-for-each-alert.md).
 - [starved-sweeps](starved-sweeps.md): sweeps on busy cores, and after failovers.
 - [claims-under-unmodelled-routes](claims-under-unmodelled-routes.md): a needless page that was gone, and three missed ones beside it.
 - [fault-tracking](fault-tracking.md): when a fault opened and cleared.
 - [local-prefixes](local-prefixes.md): a healthy network is quiet.
-- [one-standing](one-standing.md): one colour for a change, in every view.
+- [one-standing](one-standing.md), [console-standing](console-standing.md): one colour for a change, in every view.
 
 **Superseded** by [pages-from-what-is-owed](pages-from-what-is-owed.md): [paging](paging.md), which had replaced the survey in [fault-tracking](fault-tracking.md).
 
@@ -85,6 +89,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 
 - [real-feeds](real-feeds.md), [agent-and-import](agent-and-import.md): one translation for every format.
 - [reading-dumps-exactly](reading-dumps-exactly.md), [vendor-dumps](vendor-dumps.md), [rules-that-do-less-than-they-say](rules-that-do-less-than-they-say.md), [packets-that-no-question-names](packets-that-no-question-names.md): what isn't understood is unmodelled.
+- [changes-by-hand](changes-by-hand.md), [readers-of-devices](readers-of-devices.md): what a change does beyond its words, and what is known to be harmless.
 - [lowered-filters](lowered-filters.md): imported filters can't be edited.
 - [one-step-between-dumps](one-step-between-dumps.md), [agent-small-fixes](agent-small-fixes.md): smaller decisions.
 
@@ -97,14 +102,15 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [from-scratch-checker](from-scratch-checker.md), [black-box-check](black-box-check.md): independent judges.
 - [checking-the-proof](checking-the-proof.md), [exactness](exactness.md), [shortcuts-read](shortcuts-read.md): the random comparison, planted bugs, and which shortcuts have been read.
 - [simulation](simulation.md), [promise-check](promise-check.md), [promises-under-slow-steps](promises-under-slow-steps.md), [release-check](release-check.md), [live-fabric](live-fabric.md): failures, simulated and real.
+- [one-queue-of-tests](one-queue-of-tests.md): CI's checks run side by side.
 - [workload-labels](workload-labels.md), [the-family](the-family.md): generated networks with known answers.
 
 ## Records
 
 These decide nothing.
 
-- Measurements: [release-check-0.8.0](release-check-0.8.0.md), [measuring-0.7.0](measuring-0.7.0.md), [baseline](baseline.md), [command-timings](command-timings.md), [five-regions](five-regions.md), [thousand-machines](thousand-machines.md), [a-hundred-larkspurs](a-hundred-larkspurs.md).
-- Reviews, all by models: [design-review](design-review.md), [changed-tests](changed-tests.md), [known-rows](known-rows.md), [promises-settled](promises-settled.md).
+- Measurements: [where-the-time-goes](where-the-time-goes.md), [release-check-0.8.0](release-check-0.8.0.md), [measuring-0.7.0](measuring-0.7.0.md), [baseline](baseline.md), [command-timings](command-timings.md), [five-regions](five-regions.md), [thousand-machines](thousand-machines.md), [a-hundred-larkspurs](a-hundred-larkspurs.md).
+- Reviews, all by models: [design-review](design-review.md), [changed-tests](changed-tests.md), [known-rows](known-rows.md), [rows-that-are-right](rows-that-are-right.md), [promises-settled](promises-settled.md).
 - Damaged files: [damage](damage.md).
 - Races in the process tests: [flaky-tests](flaky-tests.md).
 - Rounds of work: [last-round](last-round.md), [round-of-0.7.0](round-of-0.7.0.md), [round-of-0.8.0](round-of-0.8.0.md), [this-round](this-round.md).
