@@ -76,7 +76,11 @@ fn a_withdrawn_rack_pages(lab: &Lab, pager: &mut Pager) {
     lab.configure_frr("leaf2", network);
     until_both(lab, "10.1.2.10", false);
     let first = pager.until("firing", "HopcheckFault");
-    assert!(first.to_string().contains("10.1.2.0/24"), "{first}");
+    // The first post can come from one witness, and that may be for leaf2's own address in the rack.
+    let mut named = first["annotations"]["destinations"].as_str().unwrap().split(", ");
+    assert!(named.any(|it| it.starts_with("10.1.2.0/24") || it == "10.1.2.1/32"), "{first}");
+    let whole = pager.until("firing", "10.1.2.0/24");
+    assert_eq!(whole["labels"]["alertname"], "HopcheckFault");
     lab.configure_frr("leaf2", &network.replace("no ", ""));
     until_both(lab, "10.1.2.10", true);
     pager.until("resolved", "10.1.2.0/24");
