@@ -82,8 +82,8 @@ impl Tables {
 /// The local prefixes of all switches.
 ///
 /// On a switch that declares its interfaces, a subnet is a link's only while a linked port has it.
-/// On any other, it is so only while a link leads to another switch that declares it, or if there is
-/// no such switch, anywhere. Otherwise it counts as one that isn't announced, whose loss is a fault.
+/// On any other, it is so only while a link leads to another switch that declares it, or no other
+/// does. Otherwise it counts as one that isn't announced, whose loss is a fault.
 ///
 /// If a link joins two VRFs, its far end delivers the subnet for both. So it shares the near end's declaration.
 #[derive(Clone, Debug, Default)]
@@ -249,11 +249,11 @@ impl LocalPrefixes {
         };
         let key = (local.vrf, local.dst);
         let is_shared = || self.of_links.get(&key).into_iter().flatten().any(|it| it.0 != switch);
-        let vouches = |peer| !is_shared() || self.link_declarations(peer, key).next().is_some();
+        let vouches = |peer| self.link_declarations(peer, key).next().is_some();
         !local.id.starts_with(CONTAINER_ID_BEGINS)
             && match self.interfaces.get(&switch).filter(|it| !it.is_empty()) {
                 Some(all) => !all.iter().any(has_it),
-                None => !self.peers(switch).any(vouches),
+                None => !self.peers(switch).any(vouches) && is_shared(),
             }
     }
 

@@ -96,7 +96,8 @@ fn naming(table: &Table, layer: &Layer, range: KeyRange) -> Vec<(Prefix, Match)>
 }
 
 /// A switch's declarations that excuse this end. If it lists its interfaces, only the subnets of its
-/// linked ports and its bridges for containers are links'.
+/// linked ports and its bridges for containers are links'. If not, a subnet that others declare too is a
+/// link's only while a link leads to one of those.
 fn excusing(graph: &Graph, switch: SwitchId, end: End) -> Vec<Local> {
     let (table, network) = (graph.cut.table(switch), &graph.cut.network);
     let is_on_a_link = |local: &Local| {
@@ -107,10 +108,25 @@ fn excusing(graph: &Graph, switch: SwitchId, end: End) -> Vec<Local> {
                 network.switch(switch).ports.get(&port.name).is_some_and(|it| *it != Port::Edge)
             })
     };
-    let counted = table.local.values().map(|it| {
-        let needs_none = table.interfaces.is_empty() || it.id.starts_with(CONTAINER_ID_BEGINS);
-        Local { is_link: it.is_link && (needs_none || is_on_a_link(it)), ..Local::clone(it) }
-    });
+    let meets_its_declarers = |local: &Local| {
+        let declares = |other: SwitchId| {
+            let mut all = graph.cut.table(other).local.values();
+            all.any(|it| it.is_link && (it.vrf, it.dst) == (local.vrf, local.dst))
+        };
+        let mut ports = network.switch(switch).ports.values();
+        let mut all = (0..graph.cut.tables.len() as u32).map(SwitchId);
+        ports.any(|it| matches!(it, Port::Link { peer, .. } if declares(*peer)))
+            || all.all(|it| it == switch || !declares(it))
+    };
+    let is_a_links = |local: &Local| match table.interfaces.is_empty() {
+        _ if local.id.starts_with(CONTAINER_ID_BEGINS) => true,
+        true => meets_its_declarers(local),
+        false => is_on_a_link(local),
+    };
+    let counted = table
+        .local
+        .values()
+        .map(|it| Local { is_link: it.is_link && is_a_links(it), ..Local::clone(it) });
     let all = counted.chain(from_other_vrfs(graph, switch));
     all.filter(|it| it.excuses(end) && network.has_switch(switch)).collect()
 }

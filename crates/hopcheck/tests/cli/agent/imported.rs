@@ -84,6 +84,7 @@ fn a_withdrawn_rack_pages(lab: &Lab, pager: &mut Pager) {
     lab.configure_frr("leaf2", &network.replace("no ", ""));
     until_both(lab, "10.1.2.10", true);
     pager.until("resolved", "10.1.2.0/24");
+    pager.until("resolved", &format!(r#""serial":{}"#, first["labels"]["serial"]));
     assert!(faults_paged(pager).iter().all(|it| !it.contains("192.168")), "{:?}", pager.fired());
 }
 
