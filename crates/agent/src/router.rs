@@ -6,7 +6,7 @@ use std::net::IpAddr;
 
 use hopcheck_feeds::linux::{Configuration, IpRoute, is_a_daemon};
 use hopcheck_feeds::{DamagedBridges, Device, InterfaceKind, Surroundings, is_forwarded};
-use hopcheck_model::{Family, Name, Op, Prefix, Switch, Tables};
+use hopcheck_model::{Bypass, Family, Name, Op, Prefix, Switch, Tables};
 use netlink_packet_route::route::RouteType;
 
 use crate::dumps::Dumps;
@@ -32,6 +32,8 @@ pub struct Router {
     is_interdependent: Cell<bool>,
     /// For the ports on which a tunnel needs a routing daemon, how many next hops that has at least.
     daemon_hops: RefCell<BTreeMap<Name, usize>>,
+    /// What it has claimed of where its routes lead.
+    bypasses: RefCell<Vec<Bypass>>,
 }
 
 impl Router {
@@ -181,6 +183,8 @@ impl Router {
         let asks = |dst, route: &KernelRoute| {
             let route = route.describe(dst, &self.names);
             route.ports_in_reserve().next().is_some()
+                || around.is_an_exit(&route)
+                || !self.bypasses.borrow().iter().all(|it| route.leaves_alone(it))
                 || route.arp_ports().any(|it| {
                     self.interfaces().routes_decide_arp(it)
                         || self.daemon_hops.borrow().get(it) == Some(&0)
@@ -238,6 +242,7 @@ impl Router {
         let lowered = device.tables(around);
         self.is_interdependent.set(lowered.is_interdependent);
         self.daemon_hops.replace(lowered.daemon_hops);
+        self.bypasses.replace(lowered.tables.premises.bypasses().map(|it| it.1.clone()).collect());
         (lowered.tables, device.local_prefixes(&around.network, around.switch))
     }
 

@@ -111,6 +111,8 @@ fn add_routes(
             let exits = &exits[&cell.switch];
             if premises.keys_within(vrf, dst).next().is_some()
                 || !premises.broken_at(key, Some((dst, action)), &tables.groups).is_empty()
+                || exits.bypasses.keys_within(vrf, dst).next().is_some()
+                || !exits.bypasses.broken_at(key, Some((dst, action)), &tables.groups).is_empty()
                 || exits.has_flushed_any()
                 || exits.taken_by_route(key, action, &tables.groups, |_| None).is_some()
             {
@@ -125,13 +127,15 @@ fn broken_by_routes(
     Tables { premises, routes, groups, .. }: &Tables,
     exits: &DoubtedExits,
 ) -> Vec<Unmodelled> {
-    let places = BTreeSet::from_iter(premises.keys().chain(routes.keys().copied()));
+    let keys = premises.keys().chain(exits.bypasses.keys());
+    let places = BTreeSet::from_iter(keys.chain(routes.keys().copied()));
     let broken = places.into_iter().flat_map(|place @ (vrf, at)| {
         let mut around = (0..=at.length()).rev().map(|it| Prefix::new(at.family(), at.bits(), it));
         let route = around.find_map(|dst| Some((dst, routes.get(&(vrf, dst))?)));
         let own = |dst| routes.get(&(vrf, dst)).cloned();
         let taken = routes.get(&place).and_then(|it| exits.taken_by_route(place, it, groups, own));
         let rules = premises.broken_at(place, route, groups).into_iter().chain(taken);
+        let rules = rules.chain(exits.bypasses.broken_at(place, route, groups));
         rules.map(move |it| Unmodelled { id: format!("{}, at {at}", it.id).into(), ..it })
     });
     broken.collect()

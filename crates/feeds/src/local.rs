@@ -62,7 +62,7 @@ impl Device {
     }
 }
 
-fn is_named_for_containers(bridge: &str) -> bool {
+pub(crate) fn is_named_for_containers(bridge: &str) -> bool {
     const STEMS: [&str; 7] =
         ["docker", "docker_gwbridge", "podman", "cni-podman", "lxcbr", "lxdbr", "incusbr"];
     let is_dockers_id = |it: &str| it.len() == 12 && it.bytes().all(|it| it.is_ascii_hexdigit());

@@ -20,7 +20,7 @@ pub(crate) fn vrfs_of(op: &Op) -> impl Iterator<Item = VrfId> {
         Op::SetFilter(filter) => filter.matching.vrf,
         Op::SetUnmodelled(rule) => rule.matching.vrf,
         Op::SetLocal(local) => Some(local.vrf),
-        Op::SetPremise(premise) => premise.claim.matching().vrf,
+        Op::SetPremise(premise) => premise.claim.vrf(),
         _ => op.route().map(|(vrf, _)| vrf),
     };
     let rewrite = op.rewrite().into_iter();

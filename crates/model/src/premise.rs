@@ -4,6 +4,7 @@
 //! ports are as they were dumped. A premise says how far those may change. One that holds has no
 //! effect at all, and one that is broken stands for an unmodelled rule.
 
+mod bypass;
 mod daemon;
 mod earlier;
 mod exits;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::bypass::{Bypass, Way};
 pub use self::daemon::DaemonRoutes;
 pub use self::exits::{DoubtedExits, ManagementPorts};
 pub use self::ports::{DumpedPort, PortState, Routing};
@@ -57,6 +59,8 @@ pub enum Claim {
     Carried { port: Name, by: Name },
     /// A daemon or a next-hop object keeps these routes. With any such claim, all others are static.
     Daemon(DaemonRoutes),
+    /// None of some flows passes the switch between two places that are joined without it.
+    Bypass(Box<Bypass>),
 }
 
 /// The packets that are in doubt where a route breaks a claim. `arrivals` may limit them further.
@@ -121,6 +125,11 @@ impl Claim {
             Claim::Daemon(routes) => Match { vrf: Some(routes.vrf), ..Match::ANY },
             _ => Match::ANY,
         }
+    }
+
+    /// That of the switch's own routes which it is about.
+    pub fn vrf(&self) -> Option<VrfId> {
+        if let Claim::Bypass(it) = self { Some(it.vrf) } else { self.matching().vrf }
     }
 
     /// The other addresses that it puts in doubt.
@@ -193,6 +202,7 @@ pub struct Premises {
     of_routes: BTreeMap<(VrfId, Prefix), ById>,
     of_ports: ById,
     of_daemon: ById,
+    of_bypasses: ById,
     lowered: ById,
 }
 
@@ -256,6 +266,7 @@ impl Premises {
             | Claim::Dumped(_)
             | Claim::Carried { .. } => Some(&mut self.of_ports),
             Claim::Daemon(_) => Some(&mut self.of_daemon),
+            Claim::Bypass(_) => Some(&mut self.of_bypasses),
             Claim::Lowered => Some(&mut self.lowered),
             Claim::Filter(_) => None,
         }

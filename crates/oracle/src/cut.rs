@@ -1,7 +1,7 @@
 //! The whole network at one cut.
 
 use crate::table::Table;
-use hopcheck_model::{Change, Fields, Intent, Key, Network, Op, Step, SwitchId, VrfId};
+use hopcheck_model::{Change, Fields, Intent, Key, Name, Network, Op, Step, SwitchId, VrfId};
 use hopcheck_model::{DoubtedExits, Match, Prefix, Premises, Unmodelled};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
@@ -49,6 +49,21 @@ impl Cut {
         Cut { network, tables, intents: Arc::default(), rewrites: Rewrites::default() }
     }
 
+    pub fn exits(&self, switch: SwitchId) -> DoubtedExits {
+        let of = |at| (&self.table(at).down, &*self.table(at).premises);
+        DoubtedExits::of((&self.network, switch), &self.table(switch).interfaces, of)
+    }
+
+    /// Those intents that are only about sources which routers may drop as forged.
+    pub fn forged<'a>(&self, intents: &'a [Intent]) -> BTreeSet<&'a Name> {
+        let declared = || {
+            let switches = self.network.switches();
+            switches.map(|(id, it)| (&it.name, &*self.table(id).interfaces))
+        };
+        let own = intents.iter().filter(|it| it.is_of_forged_sources(&self.network, declared()));
+        own.map(|it| &it.id).collect()
+    }
+
     /// The rules that stand for a switch's premises which its ports or filters break, or its routes at these prefixes.
     /// Of edited filters, only those count whose match `matters`.
     pub fn outdated(
@@ -59,7 +74,7 @@ impl Cut {
     ) -> impl Iterator<Item = Unmodelled> {
         let Table { premises, routes, groups, interfaces, .. } = self.table(switch);
         let of = |at| (&self.table(at).down, &*self.table(at).premises);
-        let exits = DoubtedExits::of((&self.network, switch), interfaces, of);
+        let exits = self.exits(switch);
         let mut by_filters = premises.broken_by_filters(self.table(switch).filters(), groups);
         by_filters.extend(exits.taken_by_filters(self.table(switch).filters(), groups));
         let checks_routes = premises.bear_on_routes() || !exits.is_empty();
@@ -68,7 +83,8 @@ impl Cut {
             let own = |dst| Some(routes.longest(at.0, dst).filter(|it| it.0 == dst)?.1.clone());
             let taken =
                 route.and_then(|(dst, it)| exits.taken_by_route((at.0, dst), it, groups, own));
-            premises.broken_at(at, route, groups).into_iter().chain(taken)
+            let bypassed = exits.bypasses.broken_at(at, route, groups);
+            premises.broken_at(at, route, groups).into_iter().chain(taken).chain(bypassed)
         });
         let by_ports = Premises::broken_by_ports((&self.network, switch), of);
         let by_edits = premises.broken_by_edits(self.table(switch).filters(), matters);

@@ -9,7 +9,7 @@ use crate::hop::{Layer, Stack};
 use crate::sets::Sets;
 use foldhash::HashMap;
 use hopcheck_model::{Expect, Header, Kind, Name};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Asks for the findings at `after` that `before` lacks or, with no `before`, for all that stand.
 #[derive(Clone, Copy)]
@@ -23,12 +23,15 @@ pub(crate) struct Question<'a> {
 pub(crate) struct Answer {
     pub topics: BTreeMap<(Kind, Option<Name>), (Finding, Header)>,
     pub unexpected: bool,
+    /// Apart from those, an unexpected one for each intent that is about forged sources.
+    pub forged: BTreeMap<Name, (Finding, Header)>,
 }
 
 impl Answer {
     pub fn merge(mut self, mut later: Answer) -> Answer {
         later.topics.append(&mut self.topics);
-        Answer { topics: later.topics, unexpected: self.unexpected || later.unexpected }
+        later.forged.append(&mut self.forged);
+        Answer { unexpected: self.unexpected || later.unexpected, ..later }
     }
 }
 
@@ -89,18 +92,25 @@ impl<'a> Question<'a> {
         examples.flatten().collect()
     }
 
-    pub fn answer(&self, sets: &mut Sets, exact: &mut Exact, expect: &[&Expect]) -> Answer {
+    pub fn answer(&self, sets: &mut Sets, exact: &mut Exact, expect: &[&Expect], forged: &BTreeSet<&Name>) -> Answer {
         let findings = self.in_block(sets);
         let mut answer = Answer::default();
-        for (finding, headers) in findings {
+        for (finding, mut headers) in findings {
             let covers = |it: &&&Expect| {
                 it.kind == finding.kind && (it.intent.is_none() || it.intent == finding.intent)
             };
-            if !answer.unexpected {
+            let doubted = finding.intent.as_ref().filter(|it| forged.contains(it));
+            if !answer.unexpected || doubted.is_some() {
                 let meant =
                     sets.first_match(expect.iter().filter(covers).map(|it| (it.matching, true)));
                 let unmeant = sets.minus(headers, meant);
-                answer.unexpected = sets.example(unmeant, exact).is_some();
+                let example = sets.example(unmeant, exact);
+                if let Some(id) = doubted {
+                    answer.forged.extend(example.map(|it| (id.clone(), (finding.clone(), it))));
+                    headers = sets.and(headers, meant);
+                } else {
+                    answer.unexpected = example.is_some();
+                }
             }
             let topic = (finding.kind, finding.intent.clone());
             if !answer.topics.contains_key(&topic)

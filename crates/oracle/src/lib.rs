@@ -108,7 +108,8 @@ impl Oracle {
     pub fn unmodelled_switches(&self) -> usize {
         let has_one = |(switch, table): &(SwitchId, &table::Table)| {
             let routes = table.routes.iter();
-            let places = table.premises.keys().chain(routes.map(|it| (it.0, it.1)));
+            let exits = self.cut.exits(*switch);
+            let places = table.premises.keys().chain(exits.bypasses.keys()).chain(routes.map(|it| (it.0, it.1)));
             !table.unmodelled.is_empty()
                 || self.cut.outdated(*switch, places, |_| true).next().is_some()
         };
@@ -141,14 +142,14 @@ impl Oracle {
         let before = self.cut.clone();
         self.cut.apply(step);
         let effort = Effort::new(self.limits);
-        let (Answer { topics, unexpected }, _) =
+        let (Answer { topics, unexpected, forged }, _) =
             self.answer([&before, &self.cut], step, scope, &[], (&effort, usize::MAX));
         let witness = |(finding, header)| effort.witness([&self.cut, &before], &finding, &header);
         let violations = topics.into_values().filter_map(witness).collect();
-        match effort.has_given_up() {
-            true => Judgement::too_complex(),
-            false => Judgement { violations, unexpected, ..Judgement::default() },
-        }
+        let mut judgement = Judgement { violations, unexpected, ..Judgement::default() };
+        judgement
+            .merge(Judgement::of_forged_sources(forged.into_values().filter_map(witness).collect()));
+        if effort.has_given_up() { Judgement::too_complex() } else { judgement }
     }
 
     /// The kinds, apart from `known` ones, of which a step that isn't yet applied has a new finding.
@@ -209,13 +210,14 @@ impl Oracle {
         let blocks = self.blocks(cuts[1], [scope, &touched], bounds);
         let (question, begun) = (Question::new(Some(cuts[0]), cuts[1]), AtomicUsize::new(0));
         let expect: Vec<_> = step.expectations().collect();
+        let forged = cuts[1].forged(&cuts[0].intents);
         // The hosts behind a tunnel end are scattered, so each is a block, and a cheap one.
         let room = most_blocks.saturating_mul(ADDRESSES_PER_BLOCK);
         let is_over = || begun.load(Ordering::Relaxed) > room || effort.has_given_up();
         let answers = effort.each_part(cuts, blocks, is_over, |sets, exact| {
             let cost = if sets.block.is_one_address() { 1 } else { ADDRESSES_PER_BLOCK };
             let has_room = begun.fetch_add(cost, Ordering::Relaxed) + cost <= room;
-            has_room.then(|| question.answer(sets, exact, &expect))
+            has_room.then(|| question.answer(sets, exact, &expect, &forged))
         });
         let answer = answers.into_iter().flatten().fold(Answer::default(), Answer::merge);
         (answer, is_whole && !is_over())
@@ -356,8 +358,10 @@ impl Oracle {
     }
 
     fn audit_with(&self, effort: &Effort) -> Vec<Fault> {
+        let forged = self.cut.forged(&self.cut.intents);
         let is_cause = |it: &Finding| {
             !matches!((it.kind, it.row), (Kind::Loop | Kind::BlackHole, Row::From | Row::CutsOff))
+                && it.intent.as_ref().is_none_or(|id| !forged.contains(id))
         };
         let mut causes = BTreeMap::new();
         for (finding, header) in self.standing_with(effort, &Scope::everything(), is_cause) {

@@ -26,20 +26,22 @@ const SLOW_VISITS: usize = 16_384;
 const MOST_SAMPLES: usize = 64;
 
 /// Adds a witness for each intent of which the open step makes a finding new. Once the step is too
-/// complex, those are only suspected, from samples.
-pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step, judgement: &mut Judgement) {
+/// complex, those are only suspected, from samples. Returns the unexpected ones about forged sources.
+pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step, judgement: &mut Judgement) -> Vec<Violation> {
     if plane.intents.is_empty() || walker.has_stopped() {
-        return;
+        return Vec::new();
     }
     let (expectations, witnesses) = (&Expectations::of(step), BTreeMap::new());
     let samples = &mut Samples { left: MOST_SAMPLES, witnesses: BTreeMap::new() };
-    let search = Search { walker, step, expectations, judgement, again: None, witnesses, samples };
+    let forged = &mut BTreeMap::new();
+    let search = Search { walker, step, expectations, judgement, again: None, witnesses, samples, forged };
     let witnesses = search.run(plane);
     judgement.violations.extend(witnesses);
     if !samples.witnesses.is_empty() {
         let suspected = std::mem::take(&mut samples.witnesses).into_values().collect();
         judgement.merge(Judgement { suspected, ..Judgement::too_complex() });
     }
+    std::mem::take(forged).into_values().collect()
 }
 
 /// For each of the witnesses' intents that has one, a witness of a finding that is new whatever
@@ -58,8 +60,8 @@ pub(crate) fn surely_broken(
     let (judgement, again) =
         (&mut Judgement::default(), Some(Again { rules, broken, visits_left }));
     let (expectations, witnesses) = (&Expectations::of(step), BTreeMap::new());
-    let samples = &mut Samples::default();
-    Search { walker, step, expectations, judgement, again, witnesses, samples }.run(plane)
+    let (samples, forged) = (&mut Samples::default(), &mut BTreeMap::new());
+    Search { walker, step, expectations, judgement, again, witnesses, samples, forged }.run(plane)
 }
 
 #[derive(Default)]
@@ -86,6 +88,7 @@ struct Search<'a> {
     again: Option<Again<'a>>,
     witnesses: BTreeMap<Name, Violation>,
     samples: &'a mut Samples,
+    forged: &'a mut BTreeMap<Name, Violation>,
 }
 
 impl Search<'_> {
@@ -197,8 +200,11 @@ impl Search<'_> {
         bdd.allow(steps);
         let preferred = self.expectations.unexpected(bdd, class, Kind::Intent, Some(id));
         let headers = watched.headers(bdd, class);
-        let any =
+        let mut any =
             if self.witnesses.contains_key(id) { bdd.and(headers, preferred) } else { headers };
+        if self.forged.contains_key(id) {
+            any = bdd.minus(any, preferred);
+        }
         let case = Case { class, watched, only_new: true, rules: self.again.map(|it| it.rules) };
         let sought = Sought { any, preferred };
         let found =
@@ -213,6 +219,11 @@ impl Search<'_> {
             return false;
         }
         if let Some((witness, unexpected)) = found {
+            if unexpected && watched.is_of_forged_sources(plane) {
+                self.forged.insert(id.clone(), self.blamed(plane, witness));
+                // The class may have an expected finding too.
+                return self.attempt(class, watched, changed, steps);
+            }
             self.witnesses.insert(id.clone(), self.blamed(plane, witness));
             self.judgement.unexpected |= unexpected;
         }

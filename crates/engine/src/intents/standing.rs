@@ -55,6 +55,7 @@ fn broken(
             let is_whole = shares.spend(|| {
                 if !plane.budget.is_spent() && may_be_broken(plane, walker, watched, part) {
                     let found = in_part(plane, walker, (watched, &excused), part, too_complex);
+                    let found = found.filter(|_| !watched.is_of_forged_sources(plane));
                     witnesses.extend(found.map(|it| (id.clone(), it)));
                 }
             });

@@ -6,7 +6,7 @@ use hopcheck_model::{Intent, Match};
 
 use super::places::Picked;
 use crate::sets::{Bdd, Set};
-use crate::store::Dest;
+use crate::store::{Dest, Plane};
 use crate::walk::Class;
 
 /// An intent with its places looked up.
@@ -26,6 +26,12 @@ impl Watched {
     /// Whether one of its exceptions holds a whole prefix, whose routes then never act on its packets.
     pub fn excepts(&self, dest: Dest) -> bool {
         self.intent.except.iter().any(|it| it.covers(&Match::route(dest.vrf, dest.prefix)))
+    }
+
+    /// It is then in doubt, and no finding of it is a fault. This reads all interfaces, so ask last.
+    pub fn is_of_forged_sources(&self, plane: &Plane) -> bool {
+        let network = plane.network();
+        self.intent.is_of_forged_sources(network, plane.outdated.declarations(network))
     }
 
     /// The class's headers that the intent is about.

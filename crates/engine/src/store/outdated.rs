@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Action, DoubtedExits, Filter, Interface, Longest, Match, Name, Op, Port, PortSet, Prefix,
-    Premise, Premises, Scope, SwitchId, Unmodelled,
+    Action, DoubtedExits, Filter, Interface, Longest, Match, Name, Network, Op, Port, PortSet, Prefix,
+    Premise, Premises, Scope, SwitchId, Unmodelled, VrfId,
 };
 use hopcheck_tables::{Shared, Tables};
 use imbl::OrdMap;
@@ -85,6 +85,15 @@ impl Outdated {
         self.interfaces.get(&switch).cloned().unwrap_or_default()
     }
 
+    /// By each switch's name.
+    pub fn declarations<'a>(
+        &'a self,
+        network: &'a Network,
+    ) -> impl Iterator<Item = (&'a Name, &'a [Interface])> {
+        let present = self.interfaces.iter().filter(|it| network.has_switch(*it.0));
+        present.map(|(&switch, all)| (network.switch_name(switch), &**all))
+    }
+
     pub fn foreign_piece(&self, switch: SwitchId, id: &Name) -> Option<&Arc<Filter>> {
         self.foreign_pieces.get(&switch)?.get(id)
     }
@@ -116,6 +125,14 @@ impl Outdated {
         let [first, last] = [dest, last].map(|it| (switch, Part::Route(it)));
         let inside = flushing.flat_map(move |_| self.counts.range(first.clone()..=last.clone()));
         inside.map(|it| it.0.clone())
+    }
+
+    /// The prefixes within this one that have a claim of the switch's, or of a neighbour's about it.
+    fn keys_within(&self, switch: SwitchId, within: Dest) -> impl Iterator<Item = (VrfId, Prefix)> {
+        let Dest { vrf, prefix } = within;
+        let exits = self.exits.get(&switch).into_iter();
+        let own = self.premises(switch).keys_within(vrf, prefix);
+        own.chain(exits.flat_map(move |it| it.bypasses.keys_within(vrf, prefix)))
     }
 
     /// Whether a route of the switch can bring a rule.
@@ -317,12 +334,13 @@ impl Plane {
         let edits =
             delta.routes.iter().map(|it| (it.switch, self.dest_of(it.layer))).chain(rerouted);
         for (switch, edited) in edits.filter(|it| outdated.checks_routes(it.0)) {
-            let inside = premises(switch).keys_within(edited.vrf, edited.prefix);
+            let inside = outdated.keys_within(switch, edited);
             places.extend(inside.map(dest).chain([Part::Route(edited)]).map(|it| (switch, it)));
             places.extend(outdated.places_falling_to(switch, edited));
         }
         for &switch in &whole {
-            let own = premises(switch).keys().map(dest).chain([Part::Ports]);
+            let bound = outdated.exits.get(&switch).into_iter().flat_map(|it| it.bypasses.keys());
+            let own = premises(switch).keys().chain(bound).map(dest).chain([Part::Ports]);
             places.extend(own.map(|it| (switch, it)));
             if premises(switch).bear_on_filters() {
                 let present = tables.switch(switch).filters.iter(Side::After).map(|it| &it.1.id);
@@ -383,7 +401,9 @@ impl Plane {
     ) -> Vec<Unmodelled> {
         let key = (dest.vrf, dest.prefix);
         let mut rules = self.outdated.premises(switch).broken_at(key, route, groups);
-        let own = self.outdated.exits.get(&switch).zip(route.filter(|it| it.0 == dest.prefix));
+        let exits = self.outdated.exits.get(&switch);
+        rules.extend(exits.into_iter().flat_map(|it| it.bypasses.broken_at(key, route, groups)));
+        let own = exits.zip(route.filter(|it| it.0 == dest.prefix));
         let routes = |prefix| self.known_route(switch, Dest { prefix, ..dest });
         rules
             .extend(own.and_then(|(exits, (_, it))| exits.taken_by_route(key, it, groups, routes)));
@@ -452,7 +472,7 @@ impl Plane {
         let route = route.as_ref().map(|it| (it.0, &it.1));
         // A deleted route's addresses are left to the place around them.
         let is_a_place = route.is_some_and(|it| it.0 == prefix)
-            || premises.keys_within(vrf, prefix).next() == Some((vrf, prefix));
+            || self.outdated.keys_within(switch, dest).any(|it| it.1 == prefix);
         let mut rules =
             if is_a_place { self.broken_at((switch, dest), route, groups) } else { Vec::new() };
         let premise = |rule: &Unmodelled| premises.by_id().get(&rule.id);

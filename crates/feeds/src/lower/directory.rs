@@ -15,6 +15,8 @@ use super::outer_headers::OuterHeaders;
 use crate::cabling;
 use crate::device::{Arp, DEFAULT_VRF, Declarations, Device, InterfaceKind, TO, Tunnel};
 use crate::device::{host, is_host, is_link_local, mac_in, octets};
+use crate::local::is_named_for_containers;
+use crate::special_addresses::is_forwarded;
 
 /// The other end of a link.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -60,6 +62,8 @@ const UNANSWERED: &str = " (is not answered for)";
 const EARLIER_UNANSWERED: &str = " (has no local route)";
 /// With a prefix that holds all the destinations which ECMP sends by the port or another way.
 const SHARES: &str = " (shares ";
+/// With the prefix of a default route that leaves the network by the port.
+const EXIT_FOR: &str = " (exit for ";
 
 /// A tunnel's end, as a sender sees it.
 pub(super) struct FarEnd {
@@ -210,6 +214,20 @@ impl Directory {
     pub(super) fn shares(&self, switch: &str, port: &str) -> impl Iterator<Item = Prefix> {
         let own = remarks(self.interfaces(switch), SHARES).filter(move |it| it.0 == port);
         own.filter_map(|it| it.1.parse().ok())
+    }
+
+    /// What a switch reaches by its edge ports, as far as it declares that: their subnets, and its default routes.
+    pub(super) fn beyond(&self, switch: &Switch) -> BTreeSet<Prefix> {
+        let all = self.interfaces(&switch.name);
+        let edges = Vec::from_iter(all.iter().filter(|it| {
+            switch.ports.get(&it.name) == Some(&Port::Edge)
+                && self.role(&switch.name, it) != Role::Management
+                && !is_named_for_containers(&it.name)
+        }));
+        let exits = remarks(all, EXIT_FOR).filter(|own| edges.iter().any(|it| it.name == own.0));
+        let subnets = edges.iter().flat_map(|it| &it.addresses).map(|it| it.subnet());
+        let subnets = subnets.filter(|&it| is_forwarded(it) && !is_host(it));
+        subnets.chain(exits.filter_map(|it| it.1.parse().ok())).collect()
     }
 
     pub(super) fn answerers(&self) -> &Answerers {
@@ -390,6 +408,8 @@ impl Device {
         all.extend(
             shares.map(|((port, _), dst)| remark(format!("{port}{SHARES}{dst})"), DEFAULT_VRF)),
         );
+        let exits = self.exits(switch);
+        all.extend(exits.map(|(port, dst)| remark(format!("{port}{EXIT_FOR}{dst})"), DEFAULT_VRF)));
         let arp_sources = self.arp_sources();
         for (name, port) in self.ports().filter(|(_, it)| it.part_of.is_none()) {
             let made = BTreeSet::from_iter(port.addresses.iter().filter_map(|it| mac_in(it.ip)));

@@ -21,6 +21,7 @@ mod next_hops;
 mod outer_headers;
 mod ports;
 mod premises;
+mod sides;
 mod tunnel_exits;
 mod two_way;
 
@@ -72,11 +73,10 @@ impl Device {
         for rule in self.unmodelled.iter().chain(doubts.map(|it| &it.1)) {
             add_unmodelled(&mut tables, self.with_parts(rule.clone()));
         }
-        for rule in
-            arp::doubts(self, &fibs, around).into_iter().chain(two_way::doubts(self, around))
-        {
+        for rule in arp::doubts(self, &fibs, around) {
             add_unmodelled(&mut tables, rule);
         }
+        two_way::doubt(self, around, &fibs, &mut tables);
         let daemon_hops = arp::doubt_tunnels(self, around, &mut tables);
         let checks_exits = tunnel_exits::doubt(self, &fibs, around, &mut tables);
         let all = self.interfaces.iter();

@@ -1,21 +1,23 @@
-//! Rules that work only if both directions of a flow pass the router, where a neighbour's ECMP can send one round it.
+//! Rules that work only if both directions of a flow pass the router. Connection tracking takes the later
+//! packets of a flow that it has seen only half of for invalid or new ones.
 //!
-//! Each router declares which destinations it shares between a port and another way. Connection tracking takes
-//! the later packets of a flow that it has seen only half of for invalid or new ones.
+//! A [`Bypass`] premise covers the flows whose ends the network's own cables join. The cables beyond its edge
+//! ports aren't known, so each router also declares its exits, and the destinations that its ECMP shares.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{
-    Family, Hook, Match, Name, Port, Prefix, Stage, Switch, SwitchId, Unmodelled,
-};
+use hopcheck_model::{Bypass, Claim, Family, Hook, Match, Name, Op, Port, Prefix, Premise, Stage};
+use hopcheck_model::{Switch, SwitchId, Tables, Unmodelled, Way};
 
-use super::Surroundings;
+use super::fib::Fibs;
+use super::sides::has_interface;
+use super::{Surroundings, add_unmodelled};
 use crate::device::{Device, DeviceRoute, NextHop, RouteTarget, RoutingTable, RuleAction};
-use crate::device::{around, is_dead, whole_port};
+use crate::device::{DEFAULT_VRF, around, is_dead, whole_port};
 use crate::linux::{Direction, IpNextHop, IpRoute, TwoWayRule, two_way_rules};
 
 const WHY: &str =
-    "it needs both directions of a flow, and a neighbour's ECMP may send one round this router";
+    "it needs both directions of a flow, and one may go round its router";
 /// Past this many for a port and family, all its shared traffic is in doubt.
 const MOST_MATCHES: usize = 32;
 
@@ -45,6 +47,13 @@ impl Device {
         all
     }
 
+    /// Its default routes that leave by an edge port, each with that port.
+    pub(super) fn exits(&self, switch: &Switch) -> impl Iterator<Item = (&Name, Prefix)> {
+        let defaults = self.routes.iter().filter(|it| it.dst.length() == 0 && self.may_look_up(it));
+        let all = defaults.flat_map(|it| it.target.interfaces().into_iter().map(|own| (own, it.dst)));
+        all.filter(|it| switch.ports.get(it.0) == Some(&Port::Edge))
+    }
+
     fn may_look_up(&self, route: &DeviceRoute) -> bool {
         let may_ask = |action: &RuleAction| match action {
             RuleAction::Lookup { table, .. } => *table == route.table,
@@ -68,7 +77,14 @@ impl Surroundings {
             .all(|port| self.directory.shares(&switch.name, port).any(|it| it.covers(route.dst)))
     }
 
-    fn far_end(&self, switch: SwitchId, port: &str) -> Option<(SwitchId, &Name)> {
+    /// Whether the switch would declare this route of its own as an exit.
+    pub fn is_an_exit(&self, route: &IpRoute) -> bool {
+        let (switch, mut ports) =
+            (self.network.switch(self.switch), route.hops.iter().filter_map(|it| it.dev.as_ref()));
+        route.dst.length() == 0 && ports.any(|it| switch.ports.get(it) == Some(&Port::Edge))
+    }
+
+    pub(super) fn far_end(&self, switch: SwitchId, port: &str) -> Option<(SwitchId, &Name)> {
         match self.network.switch(switch).ports.get(port)? {
             Port::Link { peer, peer_port } => Some((*peer, peer_port)),
             Port::Edge => None,
@@ -102,30 +118,74 @@ impl Surroundings {
     }
 }
 
-pub(super) fn doubts(device: &Device, around: &Surroundings) -> Vec<Unmodelled> {
-    let links =
-        around.peers.keys().filter(|it| device.stateful_rules.is_some() && device.is_up(it));
-    let shared = links.map(|it| (it, around.shared_towards(it)));
-    let shared = Vec::from_iter(shared.filter(|it| !it.1.is_empty()));
-    let rules = if shared.is_empty() { Vec::new() } else { two_way_rules(device) };
-    let mut doubts = Vec::new();
-    for (port, prefixes) in shared {
-        for stage in [Stage::In, Stage::Out] {
-            let flows = harmed_flows(&rules, &whole_port(port), stage);
-            for &dst in &prefixes {
-                // The direction that comes by the port is the one that ECMP spreads.
-                let coming = Match { dst: Some(dst.into()), ..Match::ANY };
-                let spread = if stage == Stage::In { coming } else { reversed(&coming) };
-                doubts.extend(within(&flows, spread).into_iter().map(|(matching, id)| {
-                    let ports = Some([port].into_iter().collect());
-                    let hook = Some(Hook::Filter { stage, priority: i64::MAX, ports });
-                    let id = format!("{id}, beside ECMP on {port}").into();
-                    Unmodelled { id, matching, hook, why: WHY.into() }
-                }));
+pub(super) fn doubt(device: &Device, around: &Surroundings, fibs: &Fibs, tables: &mut Tables) {
+    let has_any = device.stateful_rules.is_some() && !around.peers.is_empty();
+    let rules = if has_any { two_way_rules(device) } else { Vec::new() };
+    for side in if rules.is_empty() { Vec::new() } else { around.sides() } {
+        // Ports that are alike share a premise.
+        let mut alike = BTreeMap::<_, Vec<&Name>>::new();
+        for port in &side.ports {
+            let mut shared = BTreeSet::new();
+            if device.is_up(port) {
+                shared.extend(around.shared_towards(port).iter().chain(&side.shared));
+                doubt_shared(&rules, port, &shared, tables);
             }
+            let whole = whole_port(port);
+            let vrf = device.interfaces.get(&whole).map_or(DEFAULT_VRF, |it| it.vrf());
+            let flows = within(&harmed_flows(&rules, &whole, Stage::In), Match::ANY);
+            alike.entry((vrf, flows, shared)).or_default().push(port);
+        }
+        for ((name, flows, shared), ports) in alike {
+            let (Ok(vrf), Some(rule)) = (around.vrf(&name), flows.values().next()) else { continue };
+            let bypass = Bypass {
+                vrf,
+                ports: ports.iter().copied().collect(),
+                flows: flows.keys().map(|&it| Match { vrf: None, ..it }).collect(),
+                side: side.ports.iter().collect(),
+                is_hairpin: side.is_hairpin,
+                destinations: side.destinations(device, fibs, &name, &shared),
+            };
+            for port in ports.iter().filter(|it| device.is_up(it)) {
+                doubt_translations(&rules, port, &bypass, tables);
+            }
+            let id = format!("{rule}, for flows from {}", ports[0]).into();
+            let premise = Premise { id, claim: Claim::Bypass(bypass.into()), why: WHY.into() };
+            tables.apply(&Op::SetPremise(premise.into()));
         }
     }
-    doubts
+}
+
+fn doubt_on(port: &Name, stage: Stage, flows: BTreeMap<Match, &Name>, tables: &mut Tables) {
+    for (matching, id) in flows {
+        let ports = Some([port].into_iter().collect());
+        let hook = Some(Hook::Filter { stage, priority: i64::MAX, ports });
+        let id = format!("{id}, bypassed on {port}").into();
+        add_unmodelled(tables, Unmodelled { id, matching, hook, why: WHY.into() });
+    }
+}
+
+/// Packets for these prefixes may come by the port, or go another way.
+fn doubt_shared(rules: &[TwoWayRule], port: &Name, shared: &BTreeSet<Prefix>, tables: &mut Tables) {
+    for stage in [Stage::In, Stage::Out].into_iter().filter(|_| !shared.is_empty()) {
+        let flows = harmed_flows(rules, &whole_port(port), stage);
+        for &dst in shared {
+            let coming = Match { dst: Some(dst.into()), ..Match::ANY };
+            let spread = if stage == Stage::In { coming } else { reversed(&coming) };
+            doubt_on(port, stage, within(&flows, spread), tables);
+        }
+    }
+}
+
+/// No neighbour's route shows that a translated packet goes back to its own side.
+fn doubt_translations(rules: &[TwoWayRule], port: &Name, bypass: &Bypass, tables: &mut Tables) {
+    let goes_back = |rule: &&TwoWayRule| {
+        rule.leaving.dst != rule.arriving.dst
+            && rule.leaving.dst.is_some_and(|it| bypass.way(it.enclosing()) == Way::Back)
+            && rule.arrivals.as_ref().is_none_or(|it| it.contains(&whole_port(port)))
+            && rule.departure.as_ref().is_none_or(|own| has_interface(&bypass.side, own))
+    };
+    let flows = rules.iter().filter(goes_back).map(|it| (it.arriving, &it.id)).collect();
+    doubt_on(port, Stage::In, within(&flows, Match::ANY), tables);
 }
 
 /// The first packets of the flows that come by a port, or leave by it, and that a rule may harm. Each with that rule.

@@ -3,39 +3,23 @@
 use crate::output::{Exit, Printer};
 use hopcheck_api::IntentsRequest;
 use hopcheck_client::{Client, Stub};
-use hopcheck_model::{Intent, Interface, Name, Network, Place, Prefix, json};
+use hopcheck_model::{Intent, Interface, Name, Network, json};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// By switch.
 pub type Declarations = BTreeMap<Name, Arc<[Interface]>>;
 
-fn source_of(intent: &Intent) -> Option<Prefix> {
-    Some(intent.matching.src?.enclosing())
-}
-
-/// The ids of those that are only about such packets. A router's own, from its own address, aren't among them.
+/// The ids of those that are only about such packets.
 pub fn doubted(intents: &[Intent], network: &Network, declarations: &Declarations) -> Vec<Name> {
-    let is_doubted = |intent: &&Intent| {
-        let Some(src) = source_of(intent) else { return false };
-        let vrf = intent.matching.vrf.map(|it| network.vrf_name(it).as_str());
-        let checking = declarations
-            .iter()
-            .filter(|(_, all)| all.iter().any(|it| it.takes_for_forged(vrf, src)));
-        let sends_them = |(switch, all): (&Name, &Arc<[Interface]>)| {
-            let is_there = |it: &Place| it.holds(switch, None);
-            let mut own = all.iter().flat_map(|it| &it.addresses).filter(|it| !it.ip.is_loopback());
-            own.any(|it| it.ip == src.family().address(src.bits()))
-                && intent.from.as_ref().is_none_or(|it| it.iter().any(is_there))
-        };
-        checking.clone().next().is_some() && !{ checking }.any(sends_them)
-    };
+    let all = || declarations.iter().map(|(switch, own)| (switch, &**own));
+    let is_doubted = |it: &&Intent| it.is_of_forged_sources(network, all());
     intents.iter().filter(is_doubted).map(|it| it.id.clone()).collect()
 }
 
 pub fn admit(doubted: &[Name], printer: &mut Printer) {
     for id in doubted {
-        eprintln!("unknown: the intent {id:?} is about a source that routers may drop as forged");
+        eprintln!("unknown: {}", Intent::doubt_of_forged_sources(id));
         printer.raise(Exit::Unknown);
     }
 }

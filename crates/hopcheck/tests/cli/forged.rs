@@ -1,6 +1,6 @@
 //! Intents about sources that routers drop as forged.
 
-use crate::harness::{Cluster, Run};
+use crate::harness::{Cluster, Pager, Run, change, fabric};
 use serde_json::json;
 
 #[test]
@@ -39,4 +39,43 @@ fn an_intent_that_is_only_about_forged_sources_is_in_doubt() {
         cluster.run("intents", &[&intents], "").exits(code);
         cluster.run("audit", &[], "").exits(code);
     }
+}
+
+#[test]
+fn a_change_that_breaks_only_such_an_intent_is_unknown_and_pages_nobody() {
+    let dir = fabric();
+    let interfaces = json!([{"name": "h", "addresses": ["10.1.1.1/24"]}]);
+    let declaration = change("tor1", 0, &[json!({"op": "set_interfaces", "interfaces": interfaces})]);
+    let intent = |(id, src)| {
+        let (from, matching) =
+            (json!([{"switch": "tor1", "port": "h"}]), json!({"src": src, "dst": "10.1.2.0/24"}));
+        format!("{}\n", json!({"id": id, "must": "reach", "from": from, "match": matching}))
+    };
+    let [base, intents] = ["base.jsonl", "intents.jsonl"].map(|it| dir.path().join(it));
+    std::fs::write(&base, crate::harness::base() + &declaration).unwrap();
+    std::fs::write(&intents, [("forged", "10.1.1.1"), ("host", "10.1.1.9")].map(intent).concat()).unwrap();
+    let deny = |seq, src: &str| {
+        let op = json!({"op": "set_filter", "id": src, "priority": 1, "match": {"src": src}, "action": "deny"});
+        change("tor2", seq, &[op])
+    };
+    let changes = [deny(1, "10.1.1.1"), deny(2, "10.1.1.9")];
+    let expected = ["tor2 1 unknown unmodelled", "tor2 2 unsafe intent"];
+    let files = "--network network.json --base base.jsonl --intents intents.jsonl --json";
+    for command in ["check -", "check - --from-scratch"] {
+        let words = Vec::from_iter(command.split(' ').chain(files.split(' ')));
+        let run = Run::new(dir.path(), &words, &changes.concat());
+        assert_eq!(run.verdicts(), expected);
+        assert_eq!(run.json()[0]["suspected"][0]["intent"], "forged");
+    }
+
+    let cluster = Cluster::start(&dir.path().join("network.json"), &[]);
+    cluster.run("load", &[base.to_str().unwrap()], "").exits(0);
+    cluster.run("intents", &[intents.to_str().unwrap()], "").exits(3);
+    let mut pager = Pager::of(&cluster, "0s");
+    assert_eq!(cluster.submit(&changes[0]).verdicts(), expected[..1]);
+    cluster.run("audit", &[], "").exits(3);
+    assert_eq!(cluster.submit(&changes[1]).verdicts(), expected[1..]);
+    pager.until("firing", "intent host");
+    assert!(!cluster.run("faults", &[], "").stdout.contains("intent forged"));
+    assert!(pager.fired().iter().all(|it| !it.contains("forged")), "{:?}", pager.fired());
 }

@@ -38,6 +38,7 @@ mod proxy;
 mod questions;
 mod quiet;
 mod refused_edits;
+mod stateful;
 mod remote;
 mod replay;
 mod searches;

@@ -2,11 +2,11 @@
 
 use super::Malformed;
 use super::action::RawAction;
-use super::field::{Field, Names, Object, Ports, Text, forbid, port_set};
+use super::field::{Field, Names, Object, Ports, Text, each, forbid, port_set};
 use super::list::List;
 use super::matching::{RawMatch, match_field};
-use crate::{Action, Filter, Hook, Interface, Name, Op, Prefix, Stage, Unmodelled, VrfId};
-use crate::{Claim, DaemonRoutes, DumpedPort, Family, Leads, Premise, Subject, limits};
+use crate::{Action, Filter, Hook, Interface, Name, Op, PortSet, Prefix, Stage, Unmodelled, VrfId};
+use crate::{Bypass, Claim, DaemonRoutes, DumpedPort, Family, Leads, Premise, Subject, Way, limits};
 use serde::Deserialize;
 use std::sync::Arc;
 
@@ -71,6 +71,10 @@ pub struct RawOp<'a> {
     carried_by: Field<Text<'a>>,
     daemon: Field<List<(Prefix, u8), { limits::ENTRIES }>>,
     subject_vrf: Field<Text<'a>>,
+    side: Field<Ports<'a>>,
+    hairpin: Field<bool>,
+    flows: Field<List<Object<RawMatch<'a>>, { limits::MATCHES }>>,
+    destinations: Field<List<(Prefix, Way), { limits::ENTRIES }>>,
 }
 
 impl RawOp<'_> {
@@ -155,6 +159,10 @@ impl RawOp<'_> {
             ("carried_by", self.carried_by.0.is_some()),
             ("daemon", self.daemon.0.is_some()),
             ("subject_vrf", self.subject_vrf.0.is_some()),
+            ("side", self.side.0.is_some()),
+            ("hairpin", self.hairpin.0.is_some()),
+            ("flows", self.flows.0.is_some()),
+            ("destinations", self.destinations.0.is_some()),
         ];
         forbid(&left_over, &name.0).map(|()| op)
     }
@@ -201,6 +209,9 @@ impl RawOp<'_> {
         }
         if self.priority.0.is_some() {
             return self.filter(id.clone(), network).map(Claim::Filter);
+        }
+        if let Some(side) = self.side.0.take() {
+            return self.bypass(port_set(&side)?, network).map(|it| Claim::Bypass(it.into()));
         }
         if let Some(List(mut prefixes)) = self.daemon.0.take() {
             let ports = port_set(&self.ports.require("ports", "[\"up1\", \"up2\"]")?)?;
@@ -249,6 +260,20 @@ impl RawOp<'_> {
             None => Leads::Exactly(None),
         };
         Ok(Claim::Routes { subject, vrf, dst, arrivals, leads })
+    }
+
+    fn bypass(&mut self, side: PortSet, network: &impl Names) -> Result<Bypass, Malformed> {
+        let mut destinations = self.destinations.0.take().unwrap_or_default().0;
+        destinations.sort_by_key(|it| it.0);
+        let flows = self.flows.require("flows", r#"[{"proto": 6}]"#)?;
+        Ok(Bypass {
+            vrf: self.vrf(network)?,
+            ports: port_set(&self.ports.require("ports", "[\"up1\", \"up2\"]")?)?,
+            flows: each("flows", flows.0, |Object(raw)| raw.resolve(network))?,
+            side,
+            is_hairpin: self.hairpin.0.take().unwrap_or_default(),
+            destinations,
+        })
     }
 
     fn dumped_port(&mut self, port: Name, state: Text) -> Result<DumpedPort, Malformed> {

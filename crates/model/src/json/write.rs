@@ -234,6 +234,15 @@ fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Resu
             map.serialize_entry("ports", ports)?;
             map.serialize_entry("daemon", prefixes)
         }
+        Claim::Bypass(own) => {
+            optional(map, "vrf", Some(network.vrf_name(own.vrf)).filter(|it| *it != "default"))?;
+            map.serialize_entry("ports", &own.ports)?;
+            map.serialize_entry("side", &own.side)?;
+            optional(map, "hairpin", own.is_hairpin.then_some(true))?;
+            let flows = LazyList(|| own.flows.iter().map(|it| Json(network, it)));
+            map.serialize_entry("flows", &flows)?;
+            map.serialize_entry("destinations", &own.destinations)
+        }
         Claim::Port { port, up } => {
             map.serialize_entry("port", port)?;
             map.serialize_entry("up", up)

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::bypass::Bypasses;
 use super::flush::Flushed;
 use super::{Claim, DaemonRoutes, DumpedPort, Groups, PortState, Ports, Premise, Routing, Subject};
 use super::{far_end, is_cut, may_be_up, ports_of};
@@ -34,6 +35,7 @@ pub struct DoubtedExits {
     flushed: Flushed,
     /// The ports that may be up after all, each with its link's subnets, which come and go with it.
     maybe_up: BTreeMap<Name, Vec<Prefix>>,
+    pub bypasses: Bypasses,
 }
 
 /// All that a switch's interfaces have to say in a verdict.
@@ -75,6 +77,7 @@ impl DoubtedExits {
         let carrierless = Vec::from_iter(premises.of_ports.values().filter(lacks_carrier).cloned());
         let mut exits =
             Self { carrierless, flushed: Flushed::of(at, interfaces, &of), ..Self::default() };
+        exits.bypasses = Bypasses::of(at, interfaces, &of);
         for own @ DumpedPort { port, state, .. } in premises.dumped_ports() {
             let is_linked = far_end(at, port).is_some();
             if may_be_up(at, port, &of) {
@@ -118,6 +121,7 @@ impl DoubtedExits {
             && self.vrfs.is_empty()
             && self.flushed.is_empty()
             && self.maybe_up.is_empty()
+            && self.bypasses.is_empty()
     }
 
     pub fn has_flushed_any(&self) -> bool {
@@ -150,18 +154,20 @@ impl DoubtedExits {
         Some(Unmodelled { id, matching: Match::route(vrf, dst), hook, why })
     }
 
+    /// Likewise for filters, with the rules that stand whatever the routes are.
     pub fn taken_by_filters<'a>(
         &self,
         filters: impl IntoIterator<Item = &'a Filter>,
         groups: &Groups,
     ) -> Vec<Unmodelled> {
-        let rule = |filter: &Filter| {
-            let exits = ports_of(&filter.action, groups)?;
-            let (id, why) =
-                Target::around(&filter.matching).find_map(|it| self.doubt(it, exits))?;
-            Some(filter.in_doubt(&id, why))
-        };
-        filters.into_iter().take_while(|_| !self.is_empty()).filter_map(rule).collect()
+        let mut rules = self.bypasses.outgrown.clone();
+        for filter in filters.into_iter().take_while(|_| !self.is_empty()) {
+            let Some(exits) = ports_of(&filter.action, groups) else { continue };
+            let doubt = Target::around(&filter.matching).find_map(|it| self.doubt(it, exits));
+            rules.extend(doubt.map(|(id, why)| filter.in_doubt(&id, why)));
+            rules.extend(self.bypasses.broken_by_filter(filter, exits));
+        }
+        rules
     }
 
     fn doubt_opened(&self, dst: Prefix, exits: &PortSet) -> Option<(Name, String)> {

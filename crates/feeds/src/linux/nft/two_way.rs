@@ -39,15 +39,47 @@ pub(in crate::linux) fn is_stateful(objects: &[Value]) -> bool {
     mentions(objects, &[r#""ct":"#, r#""dnat":"#])
 }
 
-/// The marks that a flow may have by the time of its reply: none, or a constant that some rule writes to a mark.
-fn connection_marks(objects: &[Value]) -> BTreeSet<u128> {
+/// What a rule writes, given the flow's mark and the packet's. `None` if it turns on anything else.
+fn written(value: &Value, marks @ [of_flow, of_packet]: [u128; 2]) -> Option<u128> {
+    let fold = |sign: &str, join: fn(u128, u128) -> u128| {
+        let mut all = value.get(sign)?.as_array()?.iter().map(|it| written(it, marks));
+        let first = all.next()??;
+        all.try_fold(first, |so_far, it| Some(join(so_far, it?)))
+    };
+    (value["ct"]["key"] == "mark").then_some(of_flow)
+        .or((value["meta"]["key"] == "mark").then_some(of_packet))
+        .or_else(|| Type::Number.number(value))
+        .or_else(|| fold("&", |a, b| a & b))
+        .or_else(|| fold("|", |a, b| a | b))
+        .or_else(|| fold("^", |a, b| a ^ b))
+}
+
+/// All the marks that a flow may have by the time of its reply, unless they are many or computed from its packets.
+fn connection_marks(objects: &[Value]) -> Option<BTreeSet<u128>> {
     let statements = objects.iter().filter_map(|it| it["rule"]["expr"].as_array()).flatten();
-    let writes = statements.map(|it| &it["mangle"]);
-    let writes_to = |write: &Value, kind: &str| write["key"][kind]["key"] == "mark";
-    let marks_flows = writes.clone().any(|it| writes_to(it, "ct"));
-    let writes = writes.filter(|it| marks_flows && (writes_to(it, "ct") || writes_to(it, "meta")));
-    let constants = writes.map(|it| &it["value"]).flat_map(|it| [it, &it["^"][1], &it["|"][1]]);
-    constants.filter_map(|it| Type::Number.number(it)).chain([0]).collect()
+    (!statements.clone().any(|it| it["xt"]["name"] == "CONNMARK")).then_some(())?;
+    let writes_to = |kind: &'static str| {
+        let writes = statements.clone().map(|it| &it["mangle"]);
+        writes.filter(move |it| it["key"][kind]["key"] == "mark")
+    };
+    let copies = writes_to("ct").any(|it| it["value"].to_string().contains(r#""meta""#));
+    (!copies || !statements.clone().any(|it| it["xt"]["name"] == "MARK")).then_some(())?;
+    let writes = Vec::from_iter(writes_to("ct").chain(writes_to("meta").filter(|_| copies)));
+    let mut marks = BTreeSet::from([0]);
+    loop {
+        let known = marks.clone();
+        for (write, &a) in writes.iter().flat_map(|it| known.iter().map(move |mark| (it, mark))) {
+            let bits = write["bits"].as_u64().map_or(u128::MAX, u128::from);
+            for &b in &known {
+                let old = if write["key"].get("ct").is_some() { a } else { b };
+                marks.insert(old & !bits | written(&write["value"], [a, b])? & bits);
+            }
+        }
+        (marks.len() <= MOST_MARKS).then_some(())?;
+        if marks == known {
+            return Some(marks);
+        }
+    }
 }
 
 /// What is dropped even in a whole flow, whatever its mark, isn't dropped for want of a direction.
@@ -60,7 +92,7 @@ fn dropped_anyway(replies: &[Chains], packets: &Condition, port: &Name) -> Vec<D
     drops
 }
 
-/// It costs several walks of the chains, so only a router that can be bypassed asks.
+/// It costs several walks of the chains.
 pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
     let objects = device.stateful_rules.as_deref().map_or(&[][..], |it| it);
     let readings = [
@@ -73,7 +105,7 @@ pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
     else {
         return Vec::new();
     };
-    let marks = Some(connection_marks(objects)).filter(|it| it.len() <= MOST_MARKS);
+    let marks = connection_marks(objects);
     let read = |mark| Chains::read(device, objects, PacketSort::Reply(mark)).ok();
     let replies = Vec::from_iter(marks.into_iter().flatten().filter_map(read));
     let ports = Vec::from_iter(device.ports().filter(|it| it.1.part_of.is_none()).map(|it| it.0));

@@ -298,10 +298,7 @@ fn it_is_firm_on_a_router_that_no_flow_goes_round() {
         on_spines(&forward_chain("ct state invalid counter")),
         on_spines(&forward_chain("ip daddr 10.9.0.0/16 ct state invalid drop")),
         format!("a: {invalid}\nb: {invalid}"),
-        format!(
-            "{}\na: ip route replace 10.1.2.0/24 via 10.0.1.1\nb: ip route replace 10.1.1.0/24 via 10.0.1.3",
-            on_spines(&invalid)
-        ),
+        format!("s1: {invalid}\na: ip route replace 10.1.2.0/24 via 10.0.1.1\ns2: ip link del to-a\nb: ip route replace 10.1.1.0/24 via 10.0.1.3"),
     ];
     play(Lab::with_two_spines, HOST, true, &scripts.each_ref().map(String::as_str));
 }
@@ -318,14 +315,83 @@ fn many_such_rules_for_other_flows_leave_it_firm() {
 #[test]
 fn ecmp_in_another_table_counts_only_if_a_rule_looks_there() {
     let apart = format!(
-        "{}
+        "s1: {}
         a: ip route replace 10.1.2.0/24 via 10.0.1.1
         b: ip route replace 10.1.1.0/24 via 10.0.1.3
-        a: ip route add 10.1.2.0/24 table 100 nexthop via 10.0.1.1 nexthop via 10.0.2.1",
-        on_spines(&forward_chain("ct state invalid drop"))
+        b: ip link del s2
+        b: ip route add 10.1.1.0/24 table 100 nexthop via 10.0.1.3 nexthop via 10.1.2.10",
+        forward_chain("ct state invalid drop")
     );
     play(Lab::with_two_spines, HOST, true, &[&apart]);
-    play(Lab::with_two_spines, HOST, false, &[&format!("{apart}\na: ip rule add lookup 100")]);
+    let asked = format!("{apart}\nb: ip rule add lookup 100");
+    play(Lab::with_two_spines, HOST, false, &[&asked]);
+}
+
+/// `a` sends by `s1`, and `b` by `s2`.
+const CROSSED: &str = "a: ip route replace 10.1.2.0/24 via 10.0.1.1
+    b: ip route replace 10.1.1.0/24 via 10.0.2.3";
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn it_is_in_doubt_if_single_paths_differ_by_direction() {
+    let invalid = format!("s1: {}", forward_chain("ct state invalid drop"));
+    let scripts = [
+        format!("{invalid}\n{CROSSED}"),
+        format!("{invalid}\n{CROSSED}\na: ip route del 10.1.2.0/24; ip route add default via 10.0.1.1"),
+        format!(
+            "{invalid}\n{CROSSED}\na: ip route add default via 10.0.1.1 table 9; ip rule add iif lan lookup 9
+            a: ip route replace 10.1.2.0/24 via 10.0.2.1"
+        ),
+    ];
+    play(Lab::with_two_spines, HOST, false, &scripts.each_ref().map(String::as_str));
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn so_it_is_if_the_choice_is_three_switches_away() {
+    let lab = Lab::new(&["s1", "m", "n"]);
+    let line = ["a", "s1", "m", "n", "b"];
+    for (n, pair) in line.windows(2).enumerate() {
+        let [near, far] = [0, 1].map(|it| format!("10.0.{n}.{it}/31"));
+        lab.cable([pair[0], "east", &near], [pair[1], "west", &far]);
+        lab.sh(pair[0], &format!("ip route add 10.1.2.0/24 via 10.0.{n}.1"));
+        lab.sh(pair[1], &format!("ip route add 10.1.1.0/24 via 10.0.{n}.0"));
+    }
+    lab.sh("s1", &forward_chain("ct state invalid drop"));
+    lab.must_agree(HOST, true, Lab::connects);
+    lab.cable(["a", "short", "10.0.9.0/31"], ["b", "short", "10.0.9.1/31"]);
+    lab.sh("b", "echo 1 > /proc/sys/net/ipv4/fib_multipath_hash_policy
+        ip route replace 10.1.1.0/24 nexthop via 10.0.3.0 nexthop via 10.0.9.0");
+    lab.must_agree(HOST, false, Lab::connects);
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn so_it_is_if_two_routers_reach_the_same_hosts_or_the_outside() {
+    let invalid = forward_chain("ct state invalid drop");
+    // `s1` and `b` both lead to `h2`, which stands for the outside.
+    let lab = Lab::new(&["s1"]);
+    lab.cable(["a", "s1", "10.0.1.0/31"], ["s1", "to-a", "10.0.1.1/31"]);
+    lab.cable(["a", "b", "10.0.2.0/31"], ["b", "to-a", "10.0.2.1/31"]);
+    lab.cable(["s1", "wan", "10.9.0.1/24"], ["h2", "other", "10.9.0.10/24"]);
+    lab.sh("h2", "ip route replace default via 10.9.0.1");
+    lab.sh("a", "ip route add default via 10.0.2.1");
+    lab.sh("s1", "ip route add 10.1.1.0/24 via 10.0.1.0; ip route add default via 10.9.0.10");
+    lab.sh("b", "ip route add 10.1.1.0/24 via 10.0.2.0; ip route add default via 10.1.2.10");
+    lab.sh("b", &invalid);
+    lab.must_agree(HOST, false, Lab::connects);
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn so_it_is_if_a_computed_mark_shows_the_replies() {
+    let scripts = [
+        "iifname to-a ct mark set ip dscp or 4 accept; ct mark != 0 accept; drop",
+        "iifname to-a meta mark set iif ct mark set meta mark accept; ct mark != 0 accept; drop",
+        "iifname to-a ct mark set ct mark or 1 ct mark set ct mark or 2; ct mark 3 accept; drop",
+    ];
+    let scripts = scripts.map(|it| on_spines(&forward_chain(it)));
+    play(Lab::with_two_spines, HOST, false, &scripts.each_ref().map(String::as_str));
 }
 
 #[needs("root", "ip", "nft", "iptables-legacy")]
