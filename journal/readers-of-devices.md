@@ -41,7 +41,7 @@ The declaration is one covering prefix for each port and family. An agent widens
 Two guesses were wrong. Following any chain of two-link switches doubted an edge firewall in a fabric of two leaves, whose ways meet again.
 And doubting both directions for all protocols left 34.4% of the random iptables probes unknown, where that test allows a third. UDP is never invalid for want of a reply, and a dropped first packet is dropped either way.
 
-Still unseen: single-path routes that differ by direction, a choice that is over two switches away, and a multipath route by hand.
+That missed single-path routes that differ by direction, a choice that is over two switches away, and a multipath route by hand. [A premise](stateful-rules.md) now covers those.
 
 ## Gateways
 
@@ -63,7 +63,8 @@ The proxy's first batch there took 11.7 s, against 3.8 s with 0.8.0's release bu
 ## Forged sources
 
 Writing the kernel's checks as filters would break every `reach` intent that names no source, and as unmodelled rules they would make every verdict `unknown`. So only a question that names such a source is in doubt.
-A change can still be `unsafe` for an intent about such packets, which are dropped before and after it.
+A change could still be `unsafe`, and page, for an intent about such packets. Now the engine and the checker ask the same question as `intents`, and only once they have a witness, since it reads every switch's interfaces.
+An unexpected finding is then `suspected`, and audits list none. Not watching such an intent at all was simpler, but gives `safe` where the packet meets no router that drops it.
 
 ## What has no fix
 

@@ -92,7 +92,13 @@ impl<'a> Question<'a> {
         examples.flatten().collect()
     }
 
-    pub fn answer(&self, sets: &mut Sets, exact: &mut Exact, expect: &[&Expect], forged: &BTreeSet<&Name>) -> Answer {
+    pub fn answer(
+        &self,
+        sets: &mut Sets,
+        exact: &mut Exact,
+        expect: &[&Expect],
+        forged: &BTreeSet<&Name>,
+    ) -> Answer {
         let findings = self.in_block(sets);
         let mut answer = Answer::default();
         for (finding, mut headers) in findings {

@@ -109,7 +109,11 @@ impl Oracle {
         let has_one = |(switch, table): &(SwitchId, &table::Table)| {
             let routes = table.routes.iter();
             let exits = self.cut.exits(*switch);
-            let places = table.premises.keys().chain(exits.bypasses.keys()).chain(routes.map(|it| (it.0, it.1)));
+            let places = table
+                .premises
+                .keys()
+                .chain(exits.bypasses.keys())
+                .chain(routes.map(|it| (it.0, it.1)));
             !table.unmodelled.is_empty()
                 || self.cut.outdated(*switch, places, |_| true).next().is_some()
         };
@@ -147,8 +151,9 @@ impl Oracle {
         let witness = |(finding, header)| effort.witness([&self.cut, &before], &finding, &header);
         let violations = topics.into_values().filter_map(witness).collect();
         let mut judgement = Judgement { violations, unexpected, ..Judgement::default() };
-        judgement
-            .merge(Judgement::of_forged_sources(forged.into_values().filter_map(witness).collect()));
+        judgement.merge(Judgement::of_forged_sources(
+            forged.into_values().filter_map(witness).collect(),
+        ));
         if effort.has_given_up() { Judgement::too_complex() } else { judgement }
     }
 

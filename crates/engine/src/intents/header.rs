@@ -17,7 +17,8 @@ const ANY: Sought = Sought { any: Set::ALL, preferred: Set::NONE };
 pub(crate) fn faults_of(walker: &mut Walker, class: &Class, header: &Header) -> Vec<Fault> {
     let holding = around(class).filter(|watched| watched.intent.holds_header(header));
     let found = holding.filter_map(|watched| {
-        Case { class, watched, only_new: false, rules: None }.finding(walker, ANY)
+        Case { class, watched, only_new: false, rules: None }
+            .finding(walker, ANY)
             .filter(|_| !watched.is_of_forged_sources(class.plane))
     });
     found.map(|(witness, _)| fault(witness)).collect()

@@ -27,14 +27,20 @@ const MOST_SAMPLES: usize = 64;
 
 /// Adds a witness for each intent of which the open step makes a finding new. Once the step is too
 /// complex, those are only suspected, from samples. Returns the unexpected ones about forged sources.
-pub(crate) fn judge(plane: &Plane, walker: &mut Walker, step: &Step, judgement: &mut Judgement) -> Vec<Violation> {
+pub(crate) fn judge(
+    plane: &Plane,
+    walker: &mut Walker,
+    step: &Step,
+    judgement: &mut Judgement,
+) -> Vec<Violation> {
     if plane.intents.is_empty() || walker.has_stopped() {
         return Vec::new();
     }
     let (expectations, witnesses) = (&Expectations::of(step), BTreeMap::new());
     let samples = &mut Samples { left: MOST_SAMPLES, witnesses: BTreeMap::new() };
     let forged = &mut BTreeMap::new();
-    let search = Search { walker, step, expectations, judgement, again: None, witnesses, samples, forged };
+    let search =
+        Search { walker, step, expectations, judgement, again: None, witnesses, samples, forged };
     let witnesses = search.run(plane);
     judgement.violations.extend(witnesses);
     if !samples.witnesses.is_empty() {

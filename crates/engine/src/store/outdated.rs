@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopcheck_model::{
-    Action, DoubtedExits, Filter, Interface, Longest, Match, Name, Network, Op, Port, PortSet, Prefix,
-    Premise, Premises, Scope, SwitchId, Unmodelled, VrfId,
+    Action, DoubtedExits, Filter, Interface, Longest, Match, Name, Network, Op, Port, PortSet,
+    Prefix, Premise, Premises, Scope, SwitchId, Unmodelled, VrfId,
 };
 use hopcheck_tables::{Shared, Tables};
 use imbl::OrdMap;

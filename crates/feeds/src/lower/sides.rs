@@ -80,7 +80,8 @@ impl Side {
         let own = Family::ALL.iter().filter_map(|&it| fibs.merged().get(&(vrf.clone(), it)));
         let routes = own.flat_map(|it| &it.routes).filter(|it| it.1.effect != RouteEffect::Throw);
         let routes = routes.filter(|own| !unclaimed.contains(own.0));
-        let ways = routes.map(|(&dst, it)| (dst, if may_lead_back(it) { Way::Back } else { Way::Away }));
+        let ways =
+            routes.map(|(&dst, it)| (dst, if may_lead_back(it) { Way::Back } else { Way::Away }));
         let mut all = Vec::from_iter(ways.chain(unclaimed.iter().map(|&it| (it, Way::Any))));
         all.sort_unstable_by_key(|it| it.0);
         let mut outer = Vec::<(Prefix, Way)>::new();
@@ -104,7 +105,8 @@ impl IpRoute {
             && match bypass.way(self.dst) {
                 Way::Any => true,
                 way => {
-                    !self.hops.is_empty() && ports.all(|it| leads_back(it) == Some(way == Way::Back))
+                    !self.hops.is_empty()
+                        && ports.all(|it| leads_back(it) == Some(way == Way::Back))
                 }
             }
     }

@@ -12,12 +12,11 @@ use hopcheck_model::{Switch, SwitchId, Tables, Unmodelled, Way};
 use super::fib::Fibs;
 use super::sides::has_interface;
 use super::{Surroundings, add_unmodelled};
-use crate::device::{Device, DeviceRoute, NextHop, RouteTarget, RoutingTable, RuleAction};
 use crate::device::{DEFAULT_VRF, around, is_dead, whole_port};
+use crate::device::{Device, DeviceRoute, NextHop, RouteTarget, RoutingTable, RuleAction};
 use crate::linux::{Direction, IpNextHop, IpRoute, TwoWayRule, two_way_rules};
 
-const WHY: &str =
-    "it needs both directions of a flow, and one may go round its router";
+const WHY: &str = "it needs both directions of a flow, and one may go round its router";
 /// Past this many for a port and family, all its shared traffic is in doubt.
 const MOST_MATCHES: usize = 32;
 
@@ -50,7 +49,8 @@ impl Device {
     /// Its default routes that leave by an edge port, each with that port.
     pub(super) fn exits(&self, switch: &Switch) -> impl Iterator<Item = (&Name, Prefix)> {
         let defaults = self.routes.iter().filter(|it| it.dst.length() == 0 && self.may_look_up(it));
-        let all = defaults.flat_map(|it| it.target.interfaces().into_iter().map(|own| (own, it.dst)));
+        let all =
+            defaults.flat_map(|it| it.target.interfaces().into_iter().map(|own| (own, it.dst)));
         all.filter(|it| switch.ports.get(it.0) == Some(&Port::Edge))
     }
 
@@ -136,7 +136,9 @@ pub(super) fn doubt(device: &Device, around: &Surroundings, fibs: &Fibs, tables:
             alike.entry((vrf, flows, shared)).or_default().push(port);
         }
         for ((name, flows, shared), ports) in alike {
-            let (Ok(vrf), Some(rule)) = (around.vrf(&name), flows.values().next()) else { continue };
+            let (Ok(vrf), Some(rule)) = (around.vrf(&name), flows.values().next()) else {
+                continue;
+            };
             let bypass = Bypass {
                 vrf,
                 ports: ports.iter().copied().collect(),

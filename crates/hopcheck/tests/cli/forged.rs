@@ -45,7 +45,8 @@ fn an_intent_that_is_only_about_forged_sources_is_in_doubt() {
 fn a_change_that_breaks_only_such_an_intent_is_unknown_and_pages_nobody() {
     let dir = fabric();
     let interfaces = json!([{"name": "h", "addresses": ["10.1.1.1/24"]}]);
-    let declaration = change("tor1", 0, &[json!({"op": "set_interfaces", "interfaces": interfaces})]);
+    let declaration =
+        change("tor1", 0, &[json!({"op": "set_interfaces", "interfaces": interfaces})]);
     let intent = |(id, src)| {
         let (from, matching) =
             (json!([{"switch": "tor1", "port": "h"}]), json!({"src": src, "dst": "10.1.2.0/24"}));
@@ -53,7 +54,8 @@ fn a_change_that_breaks_only_such_an_intent_is_unknown_and_pages_nobody() {
     };
     let [base, intents] = ["base.jsonl", "intents.jsonl"].map(|it| dir.path().join(it));
     std::fs::write(&base, crate::harness::base() + &declaration).unwrap();
-    std::fs::write(&intents, [("forged", "10.1.1.1"), ("host", "10.1.1.9")].map(intent).concat()).unwrap();
+    std::fs::write(&intents, [("forged", "10.1.1.1"), ("host", "10.1.1.9")].map(intent).concat())
+        .unwrap();
     let deny = |seq, src: &str| {
         let op = json!({"op": "set_filter", "id": src, "priority": 1, "match": {"src": src}, "action": "deny"});
         change("tor2", seq, &[op])

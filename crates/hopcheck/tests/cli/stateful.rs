@@ -10,15 +10,33 @@ const RULES: &str =
     "*filter\n:FORWARD ACCEPT [0:0]\n-A FORWARD -m conntrack --ctstate INVALID -j DROP\nCOMMIT\n";
 const FILES: [&str; 4] = ["--network", "model/network.json", "--base", "model/base.jsonl"];
 
-/// The leaves `a` and `b` reach each other by `spine`, and the outside by the firewall `fw`.
-fn import(dir: &Path) {
-    let routers = [
-        ("a", "lan 10.1.1.1/24 spine 10.0.1.0/31 fw 10.0.2.0/31", "10.1.2.0/24 10.0.1.1 spine default 10.0.2.1 fw"),
-        ("b", "lan 10.1.2.1/24 spine 10.0.1.2/31 fw 10.0.2.2/31", "10.1.1.0/24 10.0.1.3 spine default 10.0.2.3 fw"),
-        ("spine", "a 10.0.1.1/31 b 10.0.1.3/31", "10.1.1.0/24 10.0.1.0 a 10.1.2.0/24 10.0.1.2 b"),
-        ("fw", "a 10.0.2.1/31 b 10.0.2.3/31 wan 192.0.2.1/24", "10.1.1.0/24 10.0.2.0 a 10.1.2.0/24 10.0.2.2 b default 192.0.2.2 wan"),
-    ];
-    for (name, ports, gateways) in routers {
+/// A name, each port with its address, and each route with its gateway and port.
+type Router = (&'static str, &'static str, &'static str);
+
+const FIREWALL: Router = (
+    "fw",
+    "a 10.0.2.1/31 b 10.0.2.3/31 wan 192.0.2.1/24",
+    "10.1.1.0/24 10.0.2.0 a 10.1.2.0/24 10.0.2.2 b default 192.0.2.2 wan",
+);
+
+/// The leaves `a` and `b` reach each other by `spine`, and the outside by the firewall.
+const FABRIC: [Router; 4] = [
+    (
+        "a",
+        "lan 10.1.1.1/24 spine 10.0.1.0/31 fw 10.0.2.0/31",
+        "10.1.2.0/24 10.0.1.1 spine default 10.0.2.1 fw",
+    ),
+    (
+        "b",
+        "lan 10.1.2.1/24 spine 10.0.1.2/31 fw 10.0.2.2/31",
+        "10.1.1.0/24 10.0.1.3 spine default 10.0.2.3 fw",
+    ),
+    ("spine", "a 10.0.1.1/31 b 10.0.1.3/31", "10.1.1.0/24 10.0.1.0 a 10.1.2.0/24 10.0.1.2 b"),
+    FIREWALL,
+];
+
+fn import(dir: &Path, routers: &[Router]) {
+    for &(name, ports, gateways) in routers {
         let [ports, gateways] = [ports, gateways].map(|it| Vec::from_iter(it.split(' ')));
         let (mut interfaces, mut routes) = (String::new(), String::new());
         for (own, index) in ports.chunks(2).zip(2..) {
@@ -26,13 +44,17 @@ fn import(dir: &Path) {
             let subnet: hopcheck_model::Prefix = own[1].parse().unwrap();
             routes += &format!("{subnet} dev {}\n", own[0]);
         }
-        routes.extend(gateways.chunks(3).map(|it| format!("{} via {} dev {}\n", it[0], it[1], it[2])));
+        routes.extend(
+            gateways.chunks(3).map(|it| format!("{} via {} dev {}\n", it[0], it[1], it[2])),
+        );
         let rules = if name == "fw" { RULES } else { "" };
         let folder = dir.join("dumps").join(name);
         std::fs::create_dir_all(&folder).unwrap();
-        for (file, text) in
-            [("interfaces.txt", &*interfaces), ("routes.txt", &routes), ("iptables-legacy.txt", rules)]
-        {
+        for (file, text) in [
+            ("interfaces.txt", &*interfaces),
+            ("routes.txt", &routes),
+            ("iptables-legacy.txt", rules),
+        ] {
             std::fs::write(folder.join(file), text).unwrap();
         }
     }
@@ -42,7 +64,7 @@ fn import(dir: &Path) {
 #[test]
 fn a_route_by_hand_that_can_send_one_direction_round_a_firewall_is_unknown() {
     let dir = tempfile::tempdir().unwrap();
-    import(dir.path());
+    import(dir.path(), &FABRIC);
     let run = |words: &[&str], stdin: &str| Run::new(dir.path(), &[words, &FILES].concat(), stdin);
     run(&["audit"], "").exits(0);
     let [network, base] = [FILES[1], FILES[3]].map(|it| dir.path().join(it));
@@ -86,4 +108,21 @@ fn a_route_by_hand_that_can_send_one_direction_round_a_firewall_is_unknown() {
     cluster.submit(&change("a", 2, &[route("10.1.2.0/24", &["spine"])]));
     cluster.run("audit", &[], "").exits(0);
     trace("6").exits(0);
+}
+
+#[test]
+fn so_is_a_link_that_joins_what_only_the_firewall_did() {
+    let dir = tempfile::tempdir().unwrap();
+    let a = ("a", "lan 10.1.1.1/24 fw 10.0.2.0/31", "default 10.0.2.1 fw");
+    let b = ("b", "lan 10.1.2.1/24 fw 10.0.2.2/31", "default 10.0.2.3 fw");
+    import(dir.path(), &[a, b, FIREWALL]);
+    let check = |far: &str| {
+        let edits = json!({"edits": [
+            {"op": "add_switch", "switch": "new", "transit": true},
+            {"op": "add_link", "link": ["a", "x", far, "x"]},
+        ]});
+        Run::new(dir.path(), &[&["check", "-"], &FILES[..]].concat(), &edits.to_string())
+    };
+    check("new").exits(0);
+    check("b").exits(3);
 }

@@ -6,7 +6,9 @@ use super::field::{Field, Names, Object, Ports, Text, each, forbid, port_set};
 use super::list::List;
 use super::matching::{RawMatch, match_field};
 use crate::{Action, Filter, Hook, Interface, Name, Op, PortSet, Prefix, Stage, Unmodelled, VrfId};
-use crate::{Bypass, Claim, DaemonRoutes, DumpedPort, Family, Leads, Premise, Subject, Way, limits};
+use crate::{
+    Bypass, Claim, DaemonRoutes, DumpedPort, Family, Leads, Premise, Subject, Way, limits,
+};
 use serde::Deserialize;
 use std::sync::Arc;
 

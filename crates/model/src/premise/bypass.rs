@@ -41,7 +41,11 @@ pub enum Way {
 
 impl Network {
     /// These switches, and all that links join to them without the router.
-    pub fn side_of(&self, router: SwitchId, first: impl IntoIterator<Item = SwitchId>) -> BTreeSet<SwitchId> {
+    pub fn side_of(
+        &self,
+        router: SwitchId,
+        first: impl IntoIterator<Item = SwitchId>,
+    ) -> BTreeSet<SwitchId> {
         let mut open = Vec::from_iter(first);
         let mut all = BTreeSet::from_iter(open.iter().copied());
         while let Some(switch) = open.pop() {
@@ -116,12 +120,14 @@ impl Bypasses {
         interfaces: &[Interface],
         of: impl Fn(SwitchId) -> Ports<'a>,
     ) -> Self {
-        let own = of(switch).1.bypasses().map(|(premise, it)| {
-            Bound { premise: premise.clone(), router: None, vrf: it.vrf, exits: it.side.clone() }
+        let own = of(switch).1.bypasses().map(|(premise, it)| Bound {
+            premise: premise.clone(),
+            router: None,
+            vrf: it.vrf,
+            exits: it.side.clone(),
         });
-        let (outgrown, mut all): (Vec<_>, _) = own.partition(|it| {
-            it.claim().is_outgrown(network, switch)
-        });
+        let (outgrown, mut all): (Vec<_>, _) =
+            own.partition(|it| it.claim().is_outgrown(network, switch));
         all.retain(|it: &Bound| !it.claim().is_hairpin);
         let hook = || Hook::Filter { stage: Stage::In, priority: i64::MAX, ports: None };
         let outgrown = outgrown.iter().flat_map(|it| {

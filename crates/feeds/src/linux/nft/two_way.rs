@@ -46,7 +46,8 @@ fn written(value: &Value, marks @ [of_flow, of_packet]: [u128; 2]) -> Option<u12
         let first = all.next()??;
         all.try_fold(first, |so_far, it| Some(join(so_far, it?)))
     };
-    (value["ct"]["key"] == "mark").then_some(of_flow)
+    (value["ct"]["key"] == "mark")
+        .then_some(of_flow)
         .or((value["meta"]["key"] == "mark").then_some(of_packet))
         .or_else(|| Type::Number.number(value))
         .or_else(|| fold("&", |a, b| a & b))

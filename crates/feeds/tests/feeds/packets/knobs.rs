@@ -298,7 +298,9 @@ fn it_is_firm_on_a_router_that_no_flow_goes_round() {
         on_spines(&forward_chain("ct state invalid counter")),
         on_spines(&forward_chain("ip daddr 10.9.0.0/16 ct state invalid drop")),
         format!("a: {invalid}\nb: {invalid}"),
-        format!("s1: {invalid}\na: ip route replace 10.1.2.0/24 via 10.0.1.1\ns2: ip link del to-a\nb: ip route replace 10.1.1.0/24 via 10.0.1.3"),
+        format!(
+            "s1: {invalid}\na: ip route replace 10.1.2.0/24 via 10.0.1.1\ns2: ip link del to-a\nb: ip route replace 10.1.1.0/24 via 10.0.1.3"
+        ),
     ];
     play(Lab::with_two_spines, HOST, true, &scripts.each_ref().map(String::as_str));
 }
@@ -360,8 +362,11 @@ fn so_it_is_if_the_choice_is_three_switches_away() {
     lab.sh("s1", &forward_chain("ct state invalid drop"));
     lab.must_agree(HOST, true, Lab::connects);
     lab.cable(["a", "short", "10.0.9.0/31"], ["b", "short", "10.0.9.1/31"]);
-    lab.sh("b", "echo 1 > /proc/sys/net/ipv4/fib_multipath_hash_policy
-        ip route replace 10.1.1.0/24 nexthop via 10.0.3.0 nexthop via 10.0.9.0");
+    lab.sh(
+        "b",
+        "echo 1 > /proc/sys/net/ipv4/fib_multipath_hash_policy
+        ip route replace 10.1.1.0/24 nexthop via 10.0.3.0 nexthop via 10.0.9.0",
+    );
     lab.must_agree(HOST, false, Lab::connects);
 }
 
