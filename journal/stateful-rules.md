@@ -28,6 +28,9 @@ VRFs don't part a side, since any switch may leak between them.
 A reply is read once for each mark that its flow can have. Those were the constants in the rules, which missed two bits that are set apart, and took a computed mark for 0.
 Now the writes are applied to each other until no new mark comes. With over 16, or one that turns on the packet, any drop may be for want of a direction.
 
+The random test of iptables allows a third of its probes to be unknown, and the new doubts took it from 1,052 to 1,100 of 3,164. Of those, 47 met rules behind one that drops the same packets in any flow.
+Such rules no longer count, which leaves 1,053.
+
 ## What has no fix
 
 **Ways beyond the edge ports.** Two edge ports with routes to one prefix may lead to one network, or to two anycast servers, and the outside may answer by a border that has no such route. The dumps are the same.

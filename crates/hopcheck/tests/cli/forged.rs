@@ -1,6 +1,7 @@
 //! Intents about sources that routers drop as forged.
 
-use crate::harness::{Cluster, Pager, Run, change, fabric};
+use crate::harness::webhook::Pager;
+use crate::harness::{Cluster, Run, change, fabric};
 use serde_json::json;
 
 #[test]

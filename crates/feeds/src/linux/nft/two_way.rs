@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Interval, Match, Name};
+use hopcheck_model::{Action, Interval, Match, Name};
 use serde_json::Value;
 
 use super::PacketSort;
 use super::unasked::{Chains, Dropped, mentions};
 use super::values::Type;
 use crate::device::{Device, host};
-use crate::policy::{Case, Condition, Field, Ports};
+use crate::policy::list::ListEntry;
+use crate::policy::{Case, ChainExit, Condition, Field, Packet, Ports, Walked};
 
 pub(crate) struct TwoWayRule {
     pub id: Name,
@@ -93,6 +94,17 @@ fn dropped_anyway(replies: &[Chains], packets: &Condition, port: &Name) -> Vec<D
     drops
 }
 
+/// Whether no packet of these gets through, whichever rule drops it.
+fn stops_all(walked: &Walked, packets: &Condition) -> bool {
+    // No rule of NAT sees a real reply.
+    let is_drop = |it: &ListEntry<(ChainExit, Packet)>| {
+        it.then.0 == ChainExit::End(Some(Action::Deny)) && it.then.1.set.dst.is_none()
+    };
+    let mut met = walked.iter().filter(|it| it.condition.overlaps(packets));
+    met.find(|it| !is_drop(it) || it.doubt.is_none() && it.condition.covers(packets))
+        .is_some_and(is_drop)
+}
+
 /// It costs several walks of the chains.
 pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
     let objects = device.stateful_rules.as_deref().map_or(&[][..], |it| it);
@@ -113,6 +125,8 @@ pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
     let arriving = Case::arriving(ports.iter().map(|&it| it.clone())).condition;
     let tells_ports_apart =
         replies.iter().chain([&first, &picked_up, &invalid]).any(Chains::names_leaving_ports);
+    // A reply is read with the TCP flags of a first packet.
+    let reads_flags = mentions(objects, &[r#""field":"flags""#]);
     let mut rules = Vec::new();
     for &port in ports.iter().take(if tells_ports_apart { usize::MAX } else { 1 }) {
         let rule = |id, Condition { matching, arrivals }, leaving, harms| {
@@ -123,6 +137,13 @@ pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
         for drop in dropped_anyway(&replies, &arriving, port) {
             known.entry(drop.rule).or_default().push(drop.packets);
         }
+        let walks = Vec::from_iter(
+            replies.iter().filter(|_| !reads_flags).map(|it| it.walk(&arriving, port)),
+        );
+        let is_stopped = |packets: &Condition| {
+            let stops = |it: &Option<Walked>| it.as_ref().is_some_and(|it| stops_all(it, packets));
+            !walks.is_empty() && walks.iter().all(stops)
+        };
         for (chains, harms) in [
             // A reply that begins a flow here is judged like any first packet.
             (&first, Direction::Opposite),
@@ -134,6 +155,7 @@ pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
                 !known
                     .get(&drop.rule)
                     .is_some_and(|all| all.iter().any(|it| it.covers(&drop.packets)))
+                    && !is_stopped(&drop.packets)
             });
             for Dropped { rule: id, packets } in drops {
                 let protocols =

@@ -273,6 +273,9 @@ fn forward_chain(rules: &str) -> String {
 fn a_rule_that_needs_both_directions_is_in_doubt_beside_ecmp() {
     let scripts = [
         on_spines(&forward_chain("ct state invalid drop")),
+        on_spines(&forward_chain(
+            "iifname to-a accept; tcp flags & (syn | ack) == syn drop; ct state invalid drop",
+        )),
         on_spines(&forward_chain("ct state established accept; iifname to-a accept; drop")),
         on_spines(&forward_chain("ct state vmap { new : accept, established : accept }; drop")),
         on_spines("iptables-legacy -A FORWARD -m conntrack --ctstate INVALID -j DROP"),
@@ -391,8 +394,8 @@ fn so_it_is_if_two_routers_reach_the_same_hosts_or_the_outside() {
 #[test]
 fn so_it_is_if_a_computed_mark_shows_the_replies() {
     let scripts = [
-        "iifname to-a ct mark set ip dscp or 4 accept; ct mark != 0 accept; drop",
-        "iifname to-a meta mark set iif ct mark set meta mark accept; ct mark != 0 accept; drop",
+        "iifname to-a ct mark set numgen inc mod 3 offset 1 accept; ct mark != 0 accept; drop",
+        "iifname to-a meta mark set numgen inc mod 3 offset 1 ct mark set meta mark accept; ct mark != 0 accept; drop",
         "iifname to-a ct mark set ct mark or 1 ct mark set ct mark or 2; ct mark 3 accept; drop",
     ];
     let scripts = scripts.map(|it| on_spines(&forward_chain(it)));
