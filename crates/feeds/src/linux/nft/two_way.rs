@@ -105,6 +105,19 @@ fn stops_all(walked: &Walked, packets: &Condition) -> bool {
         .is_some_and(is_drop)
 }
 
+fn acts_on_tcp_flags(objects: &[Value]) -> bool {
+    let is_idle = |it: &Value| {
+        ["match", "counter", "log"].iter().any(|word| it.get(word).is_some())
+            || it["xt"]["name"] == "LOG"
+    };
+    let acts =
+        |it: &&Value| it["rule"]["expr"].as_array().is_some_and(|all| !all.iter().all(is_idle));
+    objects
+        .iter()
+        .filter(acts)
+        .any(|it| mentions(std::slice::from_ref(it), &[r#""field":"flags""#]))
+}
+
 /// It costs several walks of the chains.
 pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
     let objects = device.stateful_rules.as_deref().map_or(&[][..], |it| it);
@@ -126,7 +139,7 @@ pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
     let tells_ports_apart =
         replies.iter().chain([&first, &picked_up, &invalid]).any(Chains::names_leaving_ports);
     // A reply is read with the TCP flags of a first packet.
-    let reads_flags = mentions(objects, &[r#""field":"flags""#]);
+    let reads_flags = acts_on_tcp_flags(objects);
     let mut rules = Vec::new();
     for &port in ports.iter().take(if tells_ports_apart { usize::MAX } else { 1 }) {
         let rule = |id, Condition { matching, arrivals }, leaving, harms| {
