@@ -170,6 +170,7 @@ async fn report(
     let (hear, mut events) = mpsc::unbounded_channel();
     let options = SessionOptions {
         acks: true,
+        release: Some(hopcheck_client::USUAL_RELEASE),
         own_connection: Some(switch.index()),
         ..SessionOptions::default()
     };
@@ -273,6 +274,7 @@ async fn report(
                     reporter.handle_recorded(id);
                     tell(&verdict)?;
                 }
+                Event::Settled { verdict, .. } => tell(&verdict)?,
                 Event::Held { id, .. } => {
                     // The log may have lost the reports before it.
                     if !held.replace(id).is_some_and(|it| reporter.is_under_way(it)) {

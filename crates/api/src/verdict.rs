@@ -27,6 +27,7 @@ impl Verdict {
             result: Outcome::Safe.into(),
             json: String::new(),
             continues: false,
+            settles: false,
         }
     }
 
@@ -40,6 +41,7 @@ impl Verdict {
             result: result.into(),
             json: String::new(),
             continues: false,
+            settles: verdict.settles,
         };
         if result != Outcome::Safe || message.plainly_safe() != *verdict {
             message.json = serde_json::to_string(verdict).expect("a verdict is plain data");

@@ -33,7 +33,7 @@ pub use installs::Installer;
 pub use load::{BadLine, Loaded};
 pub use propose::Proposal;
 pub use queries::Watched;
-pub use session::{Event, Mark, Session, SessionOptions};
+pub use session::{Event, Mark, Session, SessionOptions, USUAL_RELEASE};
 pub use span::Span;
 pub use target::Target;
 
@@ -68,4 +68,9 @@ impl Client {
     pub async fn rejected(&self) -> Error {
         self.gateways.rejected().await
     }
+}
+
+/// A length of time as the API takes it.
+fn millis(time: std::time::Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
 }

@@ -63,6 +63,7 @@ impl Client {
             attempt,
             key,
             deadline_ms: None,
+            release_ms: None,
             sending: rand::random(),
         };
         let mut requests = vec![ProposeRequest { options: Some(options), ..Default::default() }];
@@ -79,8 +80,7 @@ impl Client {
         requests.push(ProposeRequest { complete: true, ..ProposeRequest::default() });
         // Each of several steps has the whole deadline, which a gateway keeps for as long as it works.
         let each_step = deadline.filter(|_| !atomic && !dry_run);
-        requests[0].options.get_or_insert_default().deadline_ms =
-            each_step.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
+        requests[0].options.get_or_insert_default().deadline_ms = each_step.map(crate::millis);
         let has_resync = || !dry_run && lines.iter().any(|it| is_untimed_resync(&it.1));
         let log = log.or_else(|| has_resync().then(MeantLog::default));
         let (began, tries) = (Instant::now(), tokio::sync::Notify::new());

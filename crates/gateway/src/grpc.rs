@@ -46,6 +46,10 @@ pub(crate) fn check_options<T: PartialEq>(first: &T, later: Option<&T>) -> Resul
     Ok(())
 }
 
+pub(crate) fn micros(ms: Option<u64>) -> Option<u64> {
+    ms.map(|ms| ms.saturating_mul(1000))
+}
+
 impl Peer {
     /// The response begins at once, as some clients send nothing until it has.
     pub fn submit(
@@ -64,12 +68,14 @@ impl Peer {
                 ref key,
                 sending,
                 will_confirm,
+                release_ms,
             } = options;
             self.is_gated.get_or_init(|| if_safe);
             let mode = if if_safe { Mode::IfSafe } else { Mode::Record };
             let settings = Settings {
                 acks,
                 will_confirm,
+                release_us: micros(release_ms),
                 ..self.settings(mode, attempt, key, sending, deadline_ms)
             };
             let rest = rest.map(move |request| {
@@ -88,7 +94,6 @@ impl Peer {
         sending: u64,
         deadline_ms: Option<u64>,
     ) -> Settings {
-        let deadline_us = deadline_ms.map(|ms| ms.saturating_mul(1000));
         let attempt = if key.is_empty() { attempt } else { hopcheck_api::Key::new(key).attempt() };
         let is_keyed = attempt != 0;
         // Two clients that give no number are not making the same attempt.
@@ -107,7 +112,8 @@ impl Peer {
             attempt,
             is_keyed,
             sending,
-            deadline_us,
+            deadline_us: micros(deadline_ms),
+            release_us: None,
             acks: false,
             will_confirm: false,
             is_in_hand: false,

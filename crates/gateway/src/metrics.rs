@@ -62,6 +62,7 @@ fn measure_traffic(stats: &Stats, readings: &mut Readings) {
         "Those that came as datagrams",
         stats.progress_datagrams,
     );
+    readings.counter("late_verdicts", "Verdicts that took longer than `release_ms`", stats.late);
     readings.counter("resent_changes", "Changes sent again to a new leader", stats.resent);
     readings.gauge("gateway_calls", "Open streams of changes", stats.calls);
     readings.gauge("gateway_unanswered", "Changes waiting for their verdict", stats.unanswered);

@@ -6,7 +6,7 @@ use hopcheck_api::{Change, ProposeOptions, ProposeRequest, SubmitRequest, Submit
 use tonic::{Status, Streaming};
 
 use crate::core::{Mode, Response, Settings};
-use crate::grpc::{FileSize, check_options};
+use crate::grpc::{FileSize, check_options, micros};
 use crate::oversize::{self, Reporters};
 use crate::server::Peer;
 use crate::{call, steps};
@@ -26,6 +26,7 @@ pub(crate) async fn answer(
         sending,
         ungated,
         will_confirm,
+        release_ms,
     } = options;
     let has_steps = !atomic && steps::begin(&changes);
     let mode = match (dry_run, atomic || has_steps) {
@@ -39,7 +40,8 @@ pub(crate) async fn answer(
         }
     };
     let settings = peer.settings(mode, attempt, &key, sending, deadline_ms);
-    let (worker, settings) = (peer.worker.clone(), Settings { will_confirm, ..settings });
+    let settings = Settings { will_confirm, release_us: micros(release_ms), ..settings };
+    let worker = peer.worker.clone();
     let responses = if has_steps {
         let response = |it| Ok(Response { verdicts: vec![it], rest: SubmitResponse::default() });
         let verdicts = stream::once(steps::verdicts(worker, settings, changes, 0));

@@ -21,6 +21,8 @@ pub enum Reason {
     NotRetained,
     /// At the gate: an agent has yet to see an earlier change installed, or is busy reporting.
     Pending,
+    /// The change is recorded, and its verdict is slow to come. A later line settles it.
+    Owed,
 }
 
 impl fmt::Display for Reason {
@@ -86,6 +88,15 @@ impl From<StoredJudgement> for Judgement {
 impl Judgement {
     pub fn too_complex() -> Judgement {
         Judgement { doubt: Some(Reason::TooComplex), ..Judgement::default() }
+    }
+
+    /// Stands in for one that is yet to be made.
+    pub fn owed() -> Judgement {
+        Judgement { doubt: Some(Reason::Owed), ..Judgement::default() }
+    }
+
+    pub fn is_owed(&self) -> bool {
+        self.doubt == Some(Reason::Owed)
     }
 
     pub fn is_safe(&self) -> bool {
@@ -200,6 +211,12 @@ pub struct Verdict {
     /// For a gated change that is sent again: another submission has since undone or replaced it.
     #[serde(skip_serializing_if = "is_default")]
     pub undone: bool,
+    /// It follows an answer of `owed`, so it is a notice about an earlier change, and not its switch's latest verdict.
+    #[serde(skip_serializing_if = "is_default")]
+    pub settles: bool,
+    /// With `settles`, in a watch: the position of the verdict that it comes after.
+    #[serde(skip_serializing_if = "is_default")]
+    pub stands_at: Option<Position>,
     #[serde(skip_serializing_if = "is_default", deserialize_with = "null_too")]
     pub meta: Option<Meta>,
     #[serde(skip_serializing_if = "is_default")]
@@ -263,9 +280,13 @@ impl Verdict {
         self.result == Outcome::Refused || self.recorded == Some(false)
     }
 
-    /// False for `held` and `deadline`, which a later answer replaces.
+    pub fn is_owed(&self) -> bool {
+        self.unknown_reason() == Some(Reason::Owed)
+    }
+
+    /// False for `held`, `deadline` and `owed`, which a later answer replaces.
     pub fn is_final(&self) -> bool {
-        !matches!(self.unknown_reason(), Some(Reason::Held | Reason::Deadline))
+        !matches!(self.unknown_reason(), Some(Reason::Held | Reason::Deadline | Reason::Owed))
     }
 
     /// The kinds of the violations, sorted and distinct.

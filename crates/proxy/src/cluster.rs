@@ -60,36 +60,40 @@ impl Cluster {
         let (unanswered, mut drivers) =
             (Arc::<Mutex<Numbered<OnAnswer>>>::default(), JoinSet::new());
         let unplaced = watch::Sender::<BTreeSet<u64>>::default();
-        let [reports, gate] =
-            [false, true].map(|if_safe| {
-                let (unanswered, verdicts) = (unanswered.clone(), verdicts.clone());
-                let unplaced = unplaced.clone();
-                let take = move |event| {
-                    let (Event::Held { id, .. }
-                    | Event::Acked { id, .. }
-                    | Event::Answered { id, .. }) = &event;
-                    unplaced.send_if_modified(|it| it.remove(id));
-                    let (id, verdict) = match event {
-                        Event::Answered { id, verdict } => (id, Some(verdict)),
-                        Event::Held { id, .. } if !if_safe => (id, None),
-                        _ => return,
-                    };
-                    if let Some(verdict) = verdict.as_ref().filter(|it| it.result != Outcome::Safe)
-                    {
-                        drop(verdicts.try_send(verdict.clone()));
+        let [reports, gate] = [false, true].map(|if_safe| {
+            let (unanswered, verdicts) = (unanswered.clone(), verdicts.clone());
+            let unplaced = unplaced.clone();
+            let take = move |event| {
+                let (Event::Held { id, .. }
+                | Event::Acked { id, .. }
+                | Event::Answered { id, .. }
+                | Event::Settled { id, .. }) = &event;
+                unplaced.send_if_modified(|it| it.remove(id));
+                let (id, verdict) = match event {
+                    Event::Answered { id, verdict } | Event::Settled { id, verdict } => {
+                        (id, Some(verdict))
                     }
-                    let on_answer = unanswered.lock().remove(id);
-                    if let Some(on_answer) = on_answer {
-                        on_answer(verdict);
-                    }
+                    Event::Held { id, .. } if !if_safe => (id, None),
+                    _ => return,
                 };
-                let (session, driver) = client.session(
-                    SessionOptions { if_safe, will_confirm: if_safe, ..Default::default() },
-                    take,
-                );
-                drivers.spawn(driver);
-                session
-            });
+                if let Some(verdict) =
+                    verdict.as_ref().filter(|it| it.result != Outcome::Safe && !it.is_owed())
+                {
+                    drop(verdicts.try_send(verdict.clone()));
+                }
+                let on_answer = unanswered.lock().remove(id);
+                if let Some(on_answer) = on_answer {
+                    on_answer(verdict);
+                }
+            };
+            let (will_confirm, release) = (if_safe, Some(hopcheck_client::USUAL_RELEASE));
+            let (session, driver) = client.session(
+                SessionOptions { if_safe, will_confirm, release, ..Default::default() },
+                take,
+            );
+            drivers.spawn(driver);
+            session
+        });
         let installer = client.installer();
         let cluster = Self {
             client,

@@ -23,6 +23,9 @@ use self::outbox::Outbox;
 pub(crate) use self::outbox::is_untimed_resync;
 use crate::{Client, Error, MeantLog};
 
+/// The [`SessionOptions::release`] of a switch that reports as it goes.
+pub const USUAL_RELEASE: Duration = Duration::from_millis(50);
+
 #[derive(Clone, Debug, Default)]
 pub struct SessionOptions {
     /// Record a change only if it is safe or expected at its own position.
@@ -35,6 +38,9 @@ pub struct SessionOptions {
     pub key: Option<hopcheck_api::Key>,
     /// Answer `unknown` (`deadline`) this long after [`Session::send`], even with no gateway.
     pub deadline: Option<Duration>,
+    /// Answer `unknown` (`owed`) for a report that is acknowledged and has no verdict after this long, so that its
+    /// switch's later verdicts needn't wait. Its own follows, unless the `deadline` passes first.
+    pub release: Option<Duration>,
     /// Report [`Event::Acked`] too.
     pub acks: bool,
     /// Keep a connection for this session alone, as a switch does, at the gateway with this number
@@ -59,8 +65,13 @@ pub enum Event {
         id: u64,
         position: Position,
     },
-    /// Exactly one for each line, and the last that is said of it.
+    /// Exactly one for each line. It is the last that is said of it, unless it is `owed`.
     Answered {
+        id: u64,
+        verdict: Verdict,
+    },
+    /// The verdict of a line that was answered `owed`. Those of its switch's later lines may have come already.
+    Settled {
         id: u64,
         verdict: Verdict,
     },
@@ -118,7 +129,7 @@ impl SharedSession {
 
 impl Client {
     /// Opens a session. The future does the work and calls `report`, so it must be polled. It ends
-    /// after [`Session::finish`], once every line has been answered.
+    /// after [`Session::finish`], once every line has been answered and settled.
     pub fn session<F: FnMut(Event) + Send + 'static>(
         &self,
         options: SessionOptions,

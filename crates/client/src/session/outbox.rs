@@ -95,7 +95,9 @@ struct PendingLine {
     hold: Option<(String, u64)>,
     /// Its deadline has been reported. It is still delivered, or later changes would be held.
     is_overdue: bool,
-    /// Held and overdue lines leave the window: what they wait for may be further on in the input.
+    /// It has been answered `owed`. It is sent again in each call, until it is settled.
+    is_owed: bool,
+    /// Held, owed and overdue lines leave the window: what they wait for may be further on in the input.
     is_in_window: bool,
     /// For a resync, the progress report from just before it, and the last call that had that. It says
     /// that no report was lost, which a later one doesn't, so it goes first in every call.
@@ -169,9 +171,17 @@ impl Outbox {
             self.window_bytes += line.len();
         }
         let mark_before = self.mark_before(&line).map(|mark| Box::new((mark.clone(), None)));
-        let (position, hold) = (None, None);
-        let pending =
-            PendingLine { id, line, position, hold, is_overdue: false, is_in_window, mark_before };
+        let (position, hold, is_overdue, is_owed) = Default::default();
+        let pending = PendingLine {
+            id,
+            line,
+            position,
+            hold,
+            is_overdue,
+            is_owed,
+            is_in_window,
+            mark_before,
+        };
         let number = self.pending.push(pending);
         self.unsent.push_back(number);
         self.deadlines.extend(deadline.map(|deadline| (deadline, number)));
@@ -290,7 +300,7 @@ impl Outbox {
         let resend::ResendOrder { numbers, shuffled } =
             resend::order(&Vec::from_iter(sent), &self.recorded);
         for (number, switch, seq) in shuffled {
-            if self.pending.get(number).is_some_and(|it| !it.is_overdue) {
+            if self.pending.get(number).is_some_and(|it| !it.is_overdue && !it.is_owed) {
                 self.reorder.expect(number, switch, seq);
             }
         }
@@ -438,9 +448,20 @@ impl Outbox {
         verdict: Verdict,
         events: &mut Vec<Event>,
     ) {
-        self.leave_window(number);
+        let Some(pending) = self.leave_window(number) else { return };
+        if verdict.is_owed() {
+            pending.position = verdict.position;
+            if !std::mem::replace(&mut pending.is_owed, true) && !pending.is_overdue {
+                let answer = Event::Answered { id: pending.id, verdict };
+                self.reorder.answer(number, recorded_as, answer, events);
+            }
+            return;
+        }
         match self.pending.remove(number) {
             Some(PendingLine { is_overdue: true, .. }) => self.overdue -= 1,
+            Some(PendingLine { id, is_owed: true, .. }) => {
+                self.reorder.settle(number, id, verdict, events);
+            }
             Some(PendingLine { id, .. }) => {
                 self.reorder.answer(number, recorded_as, Event::Answered { id, verdict }, events);
             }
@@ -457,6 +478,10 @@ impl Outbox {
             self.deadlines.pop_front();
             if let Some(pending) = self.leave_window(number) {
                 pending.is_overdue = true;
+                if pending.is_owed {
+                    self.overdue += 1;
+                    continue;
+                }
                 let (position, waits_for) =
                     (pending.position, pending.hold.as_ref().map(|it| &*it.0));
                 let verdict = Heading::past_deadline(&pending.line, position, waits_for);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use hopcheck_model::{Name, Seq};
+use hopcheck_model::{Name, Seq, Verdict};
 
 use super::Event;
 
@@ -21,6 +21,20 @@ impl Reorder {
     pub fn expect(&mut self, number: u64, switch: Name, seq: Seq) {
         self.lanes.entry(switch.clone()).or_default().insert((seq, number), None);
         self.open.insert(number, (switch, seq));
+    }
+
+    /// Takes the verdict of a line that was answered `owed`. If that answer still waits, this takes its place.
+    pub fn settle(&mut self, number: u64, id: u64, verdict: Verdict, events: &mut Vec<Event>) {
+        let lane = verdict.switch.as_ref().and_then(|it| self.lanes.get_mut(it));
+        match lane.zip(verdict.seq).and_then(|(lane, seq)| lane.get_mut(&(seq, number))) {
+            Some(waiting) => {
+                let verdict = Verdict { settles: false, ..verdict };
+                *waiting = Some(Event::Answered { id, verdict });
+            }
+            None => {
+                events.push(Event::Settled { id, verdict: Verdict { settles: true, ..verdict } })
+            }
+        }
     }
 
     /// Takes a line's one answer, and gives out those whose turn has come. Only that of a recorded

@@ -2,8 +2,11 @@
 //!
 //! Lines with no `seq` queue apart, as they came, until the gate gives them one. Of the two queues'
 //! first lines, the one that came first goes first, unless it is held.
+//!
+//! A line is answered `owed` only once it is first. So nothing can overtake that answer, and a line whose
+//! verdict comes while it waits its turn is never owed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use hopcheck_api::Outcome;
 use hopcheck_messages::Ticket;
@@ -13,6 +16,8 @@ use super::response::LineVerdict;
 
 enum Slot {
     Open,
+    /// Still open, and to be given this answer when its turn comes.
+    Late(Box<LineVerdict>),
     /// `None` if the line has left the lane out of turn.
     Answered(Option<LineVerdict>),
 }
@@ -61,19 +66,36 @@ impl Lane {
         queue[place].1 = slot;
     }
 
-    /// Gives out the verdicts whose turn has come. A refusal doesn't wait behind a held line, since
-    /// its sender may need to hear of it before the gap can be filled.
-    pub fn release(&mut self, is_held: impl Fn(Ticket) -> bool, out: &mut VecDeque<LineVerdict>) {
+    /// The line is to be answered `owed`, unless its verdict comes before its turn does.
+    pub fn answer_late(&mut self, seq: Seq, ticket: Ticket, owed: LineVerdict) {
+        let queue = self.queue(seq);
+        let place = place_of(queue, seq, ticket);
+        queue[place].1 = Slot::Late(owed.into());
+    }
+
+    /// Gives out the verdicts whose turn has come, and notes which are `owed`. A refusal doesn't wait behind a
+    /// held line, since its sender may need to hear of it before the gap can be filled.
+    pub fn release(
+        &mut self,
+        is_held: impl Fn(Ticket) -> bool,
+        out: &mut VecDeque<LineVerdict>,
+        owed: &mut BTreeSet<Ticket>,
+    ) {
         loop {
             let queues = [&mut self.numbered, &mut self.unnumbered].into_iter();
             let firsts = queues.filter_map(|queue| Some((queue.front()?.0.1, queue)));
             let next = firsts.filter(|(first, _)| !is_held(*first)).min_by_key(|it| it.0);
             let Some((_, queue)) = next else { break };
-            let is_answered = |(_, slot): &mut (_, Slot)| matches!(slot, Slot::Answered(_));
-            let Some((_, slot)) = queue.pop_front_if(is_answered) else { return };
+            let is_answered = |(_, slot): &mut (_, Slot)| !matches!(slot, Slot::Open);
+            let Some(((_, ticket), slot)) = queue.pop_front_if(is_answered) else { return };
             self.refusals -= usize::from(is_refusal(&slot));
-            if let Slot::Answered(verdict) = slot {
-                out.extend(verdict);
+            match slot {
+                Slot::Answered(verdict) => out.extend(verdict),
+                Slot::Late(verdict) => {
+                    owed.insert(ticket);
+                    out.push_back(*verdict);
+                }
+                Slot::Open => {}
             }
         }
         let slots = self.unnumbered.iter_mut().chain(&mut self.numbered).rev();
@@ -87,7 +109,7 @@ impl Lane {
 
     pub fn open_tickets(&self) -> impl Iterator<Item = Ticket> {
         let slots = self.numbered.iter().chain(&self.unnumbered);
-        slots.filter(|(_, slot)| matches!(slot, Slot::Open)).map(|((_, ticket), _)| *ticket)
+        slots.filter(|(_, it)| !matches!(it, Slot::Answered(_))).map(|((_, ticket), _)| *ticket)
     }
 
     fn queue(&mut self, seq: Seq) -> &mut Queue {

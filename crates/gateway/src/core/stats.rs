@@ -18,6 +18,8 @@ pub struct Stats {
     /// From a line's arrival to its verdict.
     pub waits: [u64; WAIT_BOUNDS_US.len() + 1],
     pub waited_us: u64,
+    /// Lines whose verdicts took longer than their calls' `release_ms`.
+    pub late: u64,
     pub progress_reports: u64,
     pub progress_datagrams: u64,
     /// Lines sent again to a new leader.
@@ -53,6 +55,7 @@ impl std::iter::Sum for Stats {
             waited_us: a.waited_us + b.waited_us,
             progress_datagrams: a.progress_datagrams + b.progress_datagrams,
             progress_reports: a.progress_reports + b.progress_reports,
+            late: a.late + b.late,
             resent: a.resent + b.resent,
             stuck_calls: a.stuck_calls + b.stuck_calls,
             held: a.held + b.held,

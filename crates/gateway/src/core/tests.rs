@@ -10,6 +10,7 @@ use super::crowding::SEARCH_EVERY_US;
 use super::*;
 
 mod lanes;
+mod owing;
 mod restores;
 mod resyncs;
 mod sizes;
@@ -49,6 +50,7 @@ impl Script {
             acks: false,
             sending: Sendings::Own(0),
             is_in_hand: false,
+            release_us: None,
         };
         adjust(&mut settings);
         self.core.open(settings)
@@ -120,7 +122,8 @@ impl Script {
             let verdict = message.decode_verdict().unwrap();
             let word =
                 verdict.unknown_reason().map_or(verdict.result.to_string(), |it| it.to_string());
-            format!("{}{} {word}", message.switch, message.seq)
+            let mark = if verdict.settles { " settles" } else { "" };
+            format!("{}{} {word}{mark}", message.switch, message.seq)
         };
         let responses = std::iter::from_fn(|| self.core.poll_response(call));
         responses.flat_map(|it| it.encode().verdicts).map(brief).collect::<Vec<_>>().join(", ")

@@ -59,6 +59,7 @@ async fn send_file(mode: Mode, takes_ms: impl Fn(u64) -> u64) -> (u64, u64) {
         will_confirm: false,
         sending: Sendings::Own(0),
         is_in_hand: true,
+        release_us: None,
     };
     let line = |id| {
         let json = format!(r#"{{"step": {id}, "switch": "a", "seq": {id}, "ops": []}}"#);

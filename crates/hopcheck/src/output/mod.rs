@@ -11,8 +11,9 @@ pub use logging::start_logging;
 pub use plain::{Agentless, Escaped, Plain};
 pub use report::ReportFiles;
 
-use hopcheck_model::{Fault, Notice, Outcome, Verdict};
+use hopcheck_model::{Fault, Name, Notice, Outcome, Position, Reason, Seq, Verdict};
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::{self, BufWriter, Stdout, Write};
 use std::process::ExitCode;
@@ -86,6 +87,8 @@ impl Display for Tally {
     }
 }
 
+type PlacedChange = (Option<Position>, Option<Name>, Option<Seq>);
+
 /// Standard output, buffered: call [`Printer::flush`] before waiting for anything.
 pub struct Printer {
     json: bool,
@@ -93,13 +96,15 @@ pub struct Printer {
     exit: Exit,
     tally: Tally,
     report: Option<report::Report>,
+    /// How often each change has been printed as `owed`, and not yet settled. It counts once it is, or at the end.
+    owed: BTreeMap<PlacedChange, usize>,
 }
 
 impl Printer {
     pub fn new(json: bool) -> Printer {
         let out = BufWriter::with_capacity(1 << 16, io::stdout());
-        let (exit, tally, report) = Default::default();
-        Printer { json, out, exit, tally, report }
+        let (exit, tally, report, owed) = Default::default();
+        Printer { json, out, exit, tally, report, owed }
     }
 
     pub fn is_json(&self) -> bool {
@@ -107,7 +112,7 @@ impl Printer {
     }
 
     pub fn exit(&self) -> Exit {
-        self.exit
+        if self.owed.is_empty() { self.exit } else { self.exit.max(Exit::Unknown) }
     }
 
     /// Has the verdicts from now on written to these files too, by [`Printer::summary`].
@@ -119,6 +124,7 @@ impl Printer {
     /// For a service, whose clean stop is a success whatever it has seen.
     pub fn forgive(&mut self) {
         self.exit = Exit::Safe;
+        self.owed.clear();
     }
 
     /// Makes the exit status at least this bad.
@@ -128,6 +134,25 @@ impl Printer {
 
     /// A refusal is an error too, so with `--json` it is repeated on standard error.
     pub fn verdict(&mut self, verdict: &Verdict) -> io::Result<()> {
+        let change = || (verdict.position, verdict.switch.clone(), verdict.seq);
+        if verdict.is_owed() {
+            *self.owed.entry(change()).or_default() += 1;
+        } else {
+            self.count(verdict);
+        }
+        if verdict.settles
+            && let Some(more @ 2..) = self.owed.remove(&change())
+        {
+            self.owed.insert(change(), more - 1);
+        }
+        if self.json && verdict.result == Outcome::Refused {
+            // In one write, since a replay's processes share standard error.
+            _ = io::stderr().write_all(format!("{}\n", Plain(verdict)).as_bytes());
+        }
+        self.either(verdict, Plain(verdict))
+    }
+
+    fn count(&mut self, verdict: &Verdict) {
         self.raise(Exit::of(verdict));
         *match verdict.result {
             _ if Exit::of(verdict) == Exit::Unknown => &mut self.tally.unknown,
@@ -138,11 +163,6 @@ impl Printer {
             Outcome::Refused => &mut self.tally.refused,
         } += 1;
         self.report.iter_mut().for_each(|report| report.add(verdict));
-        if self.json && verdict.result == Outcome::Refused {
-            // In one write, since a replay's processes share standard error.
-            _ = io::stderr().write_all(format!("{}\n", Plain(verdict)).as_bytes());
-        }
-        self.either(verdict, Plain(verdict))
     }
 
     pub fn late_finding(&mut self, finding: &Notice) -> io::Result<()> {
@@ -213,6 +233,11 @@ impl Printer {
 
     /// Ends a list of verdicts: counts them, if there were several, and writes the reports.
     pub fn summary(&mut self) -> io::Result<()> {
+        for ((position, switch, seq), times) in std::mem::take(&mut self.owed) {
+            let reason = Some(Reason::Owed.to_string());
+            let unsettled = Verdict { position, switch, seq, reason, ..Verdict::default() };
+            (0..times).for_each(|_| self.count(&unsettled));
+        }
         let tally = self.tally;
         self.report.take().map_or(Ok(()), |report| report.write(tally))?;
         if tally.total() == 1 { Ok(()) } else { self.text(tally) }

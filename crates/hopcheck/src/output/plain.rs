@@ -43,6 +43,7 @@ impl Display for Plain<'_, Verdict> {
         verdict.seq.map_or(Ok(()), |seq| write!(f, " #{seq}"))?;
         verdict.position.map_or(Ok(()), |position| write!(f, " at position {position}"))?;
         let notes = [
+            (verdict.settles, "settled late"),
             (verdict.expected, "as expected"),
             (verdict.recorded == Some(false), "not recorded"),
             (verdict.undone, "but UNDONE since"),

@@ -28,6 +28,7 @@ mod long_verdicts;
 mod measure;
 mod old_leader;
 mod overload;
+mod owed;
 mod paging;
 #[cfg(debug_assertions)]
 mod panics;

@@ -304,7 +304,7 @@ impl Actor<'_> {
             SessionOptions { if_safe, deadline, acks, own_connection, ..Default::default() };
         let ((tell, verdicts), notes) = (mpsc::unbounded_channel(), self.stage.notes.clone());
         let (session, driver) = self.client.session(options, move |event| match event {
-            hopcheck_client::Event::Held { .. } => {}
+            hopcheck_client::Event::Held { .. } | hopcheck_client::Event::Settled { .. } => {}
             hopcheck_client::Event::Acked { id, position } => {
                 notes.add(Event::Acked(id as Id, position));
             }

@@ -50,6 +50,7 @@ pub async fn gateway(config: Config, environment: Environment) -> Result<()> {
             will_confirm: false,
             acks: true,
             is_in_hand: false,
+            release_us: None,
         };
         let mut responses = gateway.submit(settings, requests.boxed()).boxed();
         tokio::spawn(async move {

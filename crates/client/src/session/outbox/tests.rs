@@ -174,3 +174,25 @@ fn the_progress_from_before_a_resync_goes_ahead_of_it_in_every_call() {
 fn any_other_progress_is_merged() {
     assert_eq!(said_after_a_stall(r#""seq": 2, "resync": false"#), ["a1 a2 t200"; 2]);
 }
+
+#[test]
+fn a_line_is_owed_once_and_settled_once_whatever_later_gateways_say() {
+    let mut outbox = outbox(&[("a", 1)], None);
+    let owed = hopcheck_model::Verdict::unknown("a".into(), Seq(1), Reason::Owed);
+    let owed = hopcheck_model::Verdict { position: Some(Position(1)), ..owed };
+    let mut events = Vec::new();
+    for _ in 0..2 {
+        assert_eq!(sent(&mut outbox), [1]);
+        let verdicts = vec![Verdict::encode_verdict(1, &owed)];
+        let response = SubmitResponse { verdicts, ..SubmitResponse::default() };
+        outbox.handle_response(response, &mut events).unwrap();
+        assert_eq!(outbox.window_lines(), 0);
+        outbox.restart();
+    }
+    events.extend(answer(&mut outbox, 1));
+    let [Event::Answered { verdict: first, .. }, Event::Settled { verdict, .. }] = &events[..]
+    else {
+        panic!("{events:?}");
+    };
+    assert!(first.is_owed() && verdict.settles && outbox.is_empty());
+}

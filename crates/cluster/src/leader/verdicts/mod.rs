@@ -142,7 +142,7 @@ impl Verdicts {
 
     pub fn handle_committed(&mut self, through: Position, now_us: u64, network: &Network) {
         let after = std::mem::replace(&mut self.committed, through);
-        self.acks.plan(after, through, &self.window, now_us);
+        self.acks.plan(after, through, now_us);
         for position in (after.0 + 1..=through.0).map(Position) {
             self.handle_answer(position, None, network);
         }

@@ -137,6 +137,9 @@ pub fn read_answers(
         let line = line?;
         let place = || hopcheck_model::json::place(&path.display().to_string(), line.number);
         let verdict: Verdict = serde_json::from_slice(&line.bytes).with_context(place)?;
+        if verdict.is_owed() {
+            continue;
+        }
         let id = verdict.switch.as_ref().and_then(|name| network.switch_id(name)).zip(verdict.seq);
         let index = id.and_then(|id| indexes.get(&id));
         answers[*index.with_context(|| format!("{}: the wave has no such change", place()))?] =
@@ -281,6 +284,10 @@ impl Driver {
             }
         });
         let running = replay.run(start_us, |id, verdict| {
+            // A wait counts to the real verdict.
+            if verdict.is_owed() {
+                return Ok(());
+            }
             let turned_down = answers.pop_if(|it| it.0 == id as usize).map(|it| it.1.into());
             let answer = Answer { turned_down, ..verdict.into() };
             answer.verdict.clone().map(|verdict| tell.send(Note::Alarm(verdict)));

@@ -37,6 +37,10 @@ pub struct Args {
     /// Answer `unknown` for a change that has no verdict after this long
     #[arg(long, value_name = "MS")]
     deadline_ms: Option<u64>,
+    /// Answer `unknown` (`owed`) for a recorded change that has no verdict after this long, so that its
+    /// switch's later verdicts needn't wait. Its own follows, in a line that `settles` it
+    #[arg(long, value_name = "MS")]
+    release_ms: Option<u64>,
     /// Record each change only if it is safe or expected
     #[arg(long)]
     if_safe: bool,
@@ -106,8 +110,9 @@ impl Args {
                         continue;
                     };
                     waits.add(&verdict);
+                    let is_owed = verdict.is_owed();
                     printer.verdict(&locate(verdict, &file, line))?;
-                    bar.iter().for_each(|bar| bar.inc(1));
+                    bar.iter().for_each(|bar| bar.inc(u64::from(!is_owed)));
                 }
                 printer.flush()?;
                 std::thread::sleep(PRINT_EVERY);
@@ -136,6 +141,7 @@ impl Args {
     ) -> anyhow::Result<()> {
         let options = ReplayOptions {
             deadline: self.deadline_ms.map(Duration::from_millis),
+            release: self.release_ms.map(Duration::from_millis),
             report_every: Duration::from_millis(self.report_every_ms.into()),
             most_lone_reports: self.most_lone_reports(1),
             if_safe: self.if_safe,

@@ -119,6 +119,7 @@ fn spawn(
         .arg(format!("--report-every-ms={}", args.report_every_ms))
         .arg(format!("--most-lone-reports={}", args.most_lone_reports(count)))
         .args(args.deadline_ms.map(|ms| format!("--deadline-ms={ms}")))
+        .args(args.release_ms.map(|ms| format!("--release-ms={ms}")))
         .args(args.start_at_us.map(|us| format!("--start-at-us={us}")))
         .args(args.if_safe.then_some("--if-safe"));
     if let Some(credential) = &args.server.credential {

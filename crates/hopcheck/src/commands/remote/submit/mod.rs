@@ -28,6 +28,10 @@ pub struct Args {
     /// Answer `unknown` for a change that has no verdict this long after it was read
     #[arg(long, value_name = "MS")]
     deadline_ms: Option<u64>,
+    /// Answer `unknown` (`owed`) for a recorded change that has no verdict after this long, so that its
+    /// switch's later verdicts needn't wait. Its own follows, in a line that `settles` it
+    #[arg(long, value_name = "MS")]
+    release_ms: Option<u64>,
     /// Judge the changes, in order, on top of the latest cut, and record nothing
     #[arg(long)]
     dry_run: bool,
@@ -76,6 +80,7 @@ impl Args {
                 if_safe,
                 will_confirm,
                 deadline,
+                release: self.release_ms.map(Duration::from_millis),
                 key,
                 log,
                 keeps_resyncs_to_their_log: true,
@@ -122,7 +127,7 @@ async fn stream(
             match event {
                 Event::Held { id, waits_for } => drop(held.insert(id, waits_for)),
                 Event::Acked { id, .. } => drop(held.remove(&id)),
-                Event::Answered { id, verdict } => {
+                Event::Answered { id, verdict } | Event::Settled { id, verdict } => {
                     held.remove(&id);
                     printer.verdict(&locate(verdict, &file, id))?;
                 }
