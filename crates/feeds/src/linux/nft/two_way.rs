@@ -10,7 +10,7 @@ use super::unasked::{Chains, Dropped, mentions};
 use super::values::Type;
 use crate::device::{Device, host};
 use crate::policy::list::ListEntry;
-use crate::policy::{Case, ChainExit, Condition, Field, Packet, Ports, Walked};
+use crate::policy::{Case, ChainExit, Condition, Field, Ports, Walked};
 
 pub(crate) struct TwoWayRule {
     pub id: Name,
@@ -96,13 +96,20 @@ fn dropped_anyway(replies: &[Chains], packets: &Condition, port: &Name) -> Vec<D
 
 /// Whether no packet of these gets through, whichever rule drops it.
 fn stops_all(walked: &Walked, packets: &Condition) -> bool {
-    // No rule of NAT sees a real reply.
-    let is_drop = |it: &ListEntry<(ChainExit, Packet)>| {
-        it.then.0 == ChainExit::End(Some(Action::Deny)) && it.then.1.set.dst.is_none()
-    };
+    let is_drop = |it: &ListEntry<(ChainExit, _)>| it.then.0 == ChainExit::End(Some(Action::Deny));
     let mut met = walked.iter().filter(|it| it.condition.overlaps(packets));
     met.find(|it| !is_drop(it) || it.doubt.is_none() && it.condition.covers(packets))
         .is_some_and(is_drop)
+}
+
+/// No such chain sees a real reply.
+fn without_nat(objects: &[Value]) -> Vec<Value> {
+    let mut all = objects.to_vec();
+    let chains = all.iter_mut().filter_map(|it| it.get_mut("chain")?.as_object_mut());
+    chains
+        .filter(|it| it.get("type").is_some_and(|it| it == "nat"))
+        .for_each(|it| _ = it.remove("hook"));
+    all
 }
 
 fn acts_on_tcp_flags(objects: &[Value]) -> bool {
@@ -131,15 +138,19 @@ pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
     else {
         return Vec::new();
     };
-    let marks = connection_marks(objects);
-    let read = |mark| Chains::read(device, objects, PacketSort::Reply(mark)).ok();
-    let replies = Vec::from_iter(marks.into_iter().flatten().filter_map(read));
+    let marks = connection_marks(objects).unwrap_or_default();
+    let read = |objects: &[Value]| {
+        let one = |&mark| Chains::read(device, objects, PacketSort::Reply(mark)).ok();
+        Vec::from_iter(marks.iter().filter_map(one))
+    };
+    let replies = read(objects);
+    // A reply is read with the TCP flags of a first packet.
+    let true_replies =
+        if acts_on_tcp_flags(objects) { Vec::new() } else { read(&without_nat(objects)) };
     let ports = Vec::from_iter(device.ports().filter(|it| it.1.part_of.is_none()).map(|it| it.0));
     let arriving = Case::arriving(ports.iter().map(|&it| it.clone())).condition;
     let tells_ports_apart =
         replies.iter().chain([&first, &picked_up, &invalid]).any(Chains::names_leaving_ports);
-    // A reply is read with the TCP flags of a first packet.
-    let reads_flags = acts_on_tcp_flags(objects);
     let mut rules = Vec::new();
     for &port in ports.iter().take(if tells_ports_apart { usize::MAX } else { 1 }) {
         let rule = |id, Condition { matching, arrivals }, leaving, harms| {
@@ -150,9 +161,7 @@ pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
         for drop in dropped_anyway(&replies, &arriving, port) {
             known.entry(drop.rule).or_default().push(drop.packets);
         }
-        let walks = Vec::from_iter(
-            replies.iter().filter(|_| !reads_flags).map(|it| it.walk(&arriving, port)),
-        );
+        let walks = Vec::from_iter(true_replies.iter().map(|it| it.walk(&arriving, port)));
         let is_stopped = |packets: &Condition| {
             let stops = |it: &Option<Walked>| it.as_ref().is_some_and(|it| stops_all(it, packets));
             !walks.is_empty() && walks.iter().all(stops)
