@@ -263,9 +263,8 @@ fn difference(recorded: &Tables, now: &Tables, mut next: Tables) -> Vec<Op> {
     let mut unmodelled = recorded.unmodelled.clone();
     unmodelled.retain(|_, rule| !is_lowered(rule));
     unmodelled.extend(next.unmodelled);
-    // Only an import lists a daemon's routes, and an edit of the rules leaves those alone.
-    let listed =
-        recorded.premises.by_id().values().filter(|it| matches!(it.claim, Claim::Daemon(_)));
+    // An edit of the rules leaves alone what only an import claims.
+    let listed = recorded.premises.by_id().values().filter(|it| it.claim.is_only_imported());
     listed.for_each(|it| _ = next.premises.put(&it.id, Some(it)));
     let target =
         Tables { filters: next.filters, premises: next.premises, unmodelled, ..recorded.clone() };

@@ -51,7 +51,7 @@ pub fn outdated(
     }
     let of = |at| states_of(&all, at, &none);
     let broken = all.iter().map(|(&switch, tables)| {
-        let mut rules = Premises::broken_by_ports((&network, switch), of);
+        let mut rules = Premises::broken_by_ports((&network, switch), &tables.interfaces, of);
         let all = || tables.filters.values().map(|it| &**it);
         let filters = || all().filter(|it| is_held(&it.matching));
         rules.extend(tables.premises.broken_by_filters(filters(), &tables.groups));

@@ -13,13 +13,15 @@ pub struct Proposed<'a> {
     step: &'a Step,
     /// `None` stands for a `clear`.
     written: HashSet<(SwitchId, Option<Written<'a>>)>,
+    implied: Vec<(SwitchId, Op)>,
 }
 
 impl<'a> Proposed<'a> {
     /// The step may be empty. Its edits must have been checked against the network at the position.
     pub fn new(ledger: &'a Ledger, position: Position, step: &'a Step) -> Self {
         let written = step.ops().map(|(switch, op)| (switch, op.written())).collect();
-        Self { ledger, position, step, written }
+        let implied = step.ops().filter_map(|(switch, op)| Some((switch, op.implied()?))).collect();
+        Self { ledger, position, step, written, implied }
     }
 
     pub fn network(&self) -> Result<Arc<Network>, Error> {
@@ -62,7 +64,9 @@ impl<'a> Proposed<'a> {
             op.written(),
             Some(Written::Port(_) | Written::Local(_) | Written::Interfaces)
         );
+        let is_implied = |it: &(_, Op)| it.0 == switch && it.1.written() == op.written();
         !self.written.contains(&(switch, op.written()))
+            && !(op.writes_an_implied_key() && self.implied.iter().any(is_implied))
             && (outlasts_a_clear || !self.written.contains(&(switch, None)))
     }
 }

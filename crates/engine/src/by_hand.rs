@@ -5,30 +5,36 @@
 //! And Linux doesn't bring back the static routes that went with a shut, though the tables are then as before.
 
 use hopcheck_model::{
-    Action, Change, Claim, DEAD, DumpedPort, Judgement, Name, Op, Port, PortState, Prefix, Premise,
-    Reason, Routing, Seq, Step, SwitchId, TO, VrfId, Written, subnets_of,
+    Action, Change, Claim, DEAD, DumpedPort, Judgement, Name, Op, Port, PortSet, PortState, Prefix,
+    Premise, Reason, Routing, Scope, Seq, Step, SwitchId, TO, VrfId, Written, subnets_of,
 };
 
 use crate::store::{Dest, Plane, Side};
 use crate::{Blind, Decided, Depth, Engine};
 
-type End = (SwitchId, Name);
+pub(crate) type End = (SwitchId, Name);
 
 /// What to merge into a judgement, and a blind switch as from [`Engine::judge_and_meet`].
 type Further = Option<(Judgement, Option<SwitchId>)>;
 
 /// Another way that things may be, in which a proposal has to pass too.
 #[derive(Default)]
-struct Supposition {
-    before: Step,
+pub(crate) struct Supposition {
+    pub before: Step,
     /// What comes with the proposal.
-    beside: Step,
-    reasons: Vec<String>,
+    pub beside: Step,
+    pub reasons: Vec<String>,
 }
 
 impl Engine {
-    /// For a step that is proposed. Ask before applying it.
-    pub fn doubt_by_hand(&mut self, step: &Step, blind: &Blind) -> Further {
+    /// For a step that is proposed. Ask before applying it. `earlier` are the proposals that are
+    /// applied and that no agent can have seen, or at least [those that count](Self::writes_static_multipath).
+    pub fn doubt_by_hand<'a>(
+        &mut self,
+        step: &Step,
+        earlier: impl IntoIterator<Item = &'a Step>,
+        blind: &Blind,
+    ) -> Further {
         let plane = &self.plane;
         let is_a_report =
             !step.changes.is_empty() && step.changes.iter().all(|it| it.time_us.is_some());
@@ -39,7 +45,9 @@ impl Engine {
         let of_routes = |it| {
             plane.doubt_static_routes(step, it).or_else(|| plane.doubt_deleted_subnets(step, it))
         };
-        if let Some(doubt) = set.iter().find_map(of_routes) {
+        let of_multipaths =
+            || plane.doubt_static_multipaths(step, earlier.into_iter().map(|it| -> &Step { it }));
+        if let Some(doubt) = set.iter().find_map(of_routes).or_else(of_multipaths) {
             return Some((doubt, None));
         }
         let links = plane.disputed_links(step, &set, blind);
@@ -47,24 +55,49 @@ impl Engine {
             plane.suppose_carriers(&links),
             plane.suppose_uses(&links),
             plane.suppose_flushes(&set),
-            plane.suppose_subnets(step, &set),
         ];
         all.into_iter()
             .filter(|it| !it.reasons.is_empty())
-            .find_map(|it| self.doubt_if(it, step, blind))
+            .find_map(|it| self.doubt_if(it, step, blind, None))
     }
 
-    fn doubt_if(&mut self, supposed: Supposition, step: &Step, blind: &Blind) -> Further {
+    /// Whether it gives a router a multipath route that the tables take for its daemon's.
+    pub fn writes_static_multipath(&self, step: &Step) -> bool {
+        self.plane.static_multipaths(step).next().is_some()
+    }
+
+    /// Judges a step, and takes it back. One that is judged within a scope gets no further supposition.
+    pub(crate) fn try_step(
+        &mut self,
+        step: &Step,
+        blind: &Blind,
+        within: Option<&Scope>,
+    ) -> (Judgement, Option<SwitchId>) {
+        let undo = self.inverse(step);
+        let judged = match within {
+            None => self.judge_and_meet(step, Depth::Verdict, blind),
+            _ => self.judge_tables(step, (Depth::Verdict, within), blind),
+        };
+        self.apply(&undo);
+        judged
+    }
+
+    pub(crate) fn doubt_if(
+        &mut self,
+        supposed: Supposition,
+        step: &Step,
+        blind: &Blind,
+        within: Option<&Scope>,
+    ) -> Further {
         let mut whole = step.clone();
+        whole.expect.extend(supposed.beside.expect.iter().cloned());
         supposed.beside.ops().for_each(|(switch, op)| add(&mut whole, switch, [op.clone()]));
         if [step, &whole, &supposed.before].into_iter().any(|it| self.gives_up(it)) {
             return Some((Decided::given_up().judgement, None));
         }
         let unsuppose = self.inverse(&supposed.before);
         self.apply(&supposed.before);
-        let undo = self.inverse(&whole);
-        let (found, met) = self.judge_and_meet(&whole, Depth::Verdict, blind);
-        self.apply(&undo);
+        let (found, met) = self.try_step(&whole, blind, within);
         self.apply(&unsuppose);
         if found.is_safe() || found.is_expected() {
             return met.map(|_| (Judgement::default(), met));
@@ -83,7 +116,10 @@ impl Engine {
 
 impl Plane {
     /// Each with its new state. A report, or the difference of two dumps, says all that has happened.
-    fn ports_set_by<'a>(&'a self, change: &'a Change) -> impl Iterator<Item = (End, bool)> {
+    pub(crate) fn ports_set_by<'a>(
+        &'a self,
+        change: &'a Change,
+    ) -> impl Iterator<Item = (End, bool)> {
         change.ops.iter().filter_map(move |op| {
             let Op::SetPort { port, up } = op else { return None };
             let is_dumped = |op: &Op| {
@@ -98,22 +134,22 @@ impl Plane {
         })
     }
 
-    fn dumped(&self, (switch, port): &End) -> Option<&DumpedPort> {
+    pub(crate) fn dumped(&self, (switch, port): &End) -> Option<&DumpedPort> {
         self.outdated.premises(*switch).dumped(port)
     }
 
-    fn is_down(&self, (switch, port): &End) -> bool {
+    pub(crate) fn is_down(&self, (switch, port): &End) -> bool {
         self.view(Side::After).is_down(*switch, port)
     }
 
-    fn far_end(&self, (switch, port): &End) -> Option<End> {
+    pub(crate) fn far_end(&self, (switch, port): &End) -> Option<End> {
         match self.network().switch(*switch).ports.get(port)? {
             Port::Link { peer, peer_port } => Some((*peer, peer_port.clone())),
             Port::Edge => None,
         }
     }
 
-    fn name_of(&self, (switch, port): &End) -> String {
+    pub(crate) fn name_of(&self, (switch, port): &End) -> String {
         format!("{} {port}", self.network().switch_name(*switch))
     }
 
@@ -204,34 +240,66 @@ impl Plane {
         subnets
     }
 
-    /// A shard can tell only for the prefixes that it holds.
-    fn lacks_route(&self, step: &Step, switch: SwitchId, (vrf, dst): (VrfId, Prefix)) -> bool {
-        let op = Op::DeleteRoute { vrf, dst };
-        self.tables.holds(Dest { vrf, prefix: dst }.into())
-            && self.restoring(switch, &op) == [op]
-            && !writes(step, switch, Written::Route(vrf, dst))
+    /// A step's routes with several ports, on routers whose agents don't list their daemons' routes.
+    fn static_multipaths<'a>(
+        &self,
+        step: &'a Step,
+    ) -> impl Iterator<Item = (SwitchId, &'a Op, &'a PortSet)> {
+        let by_hand = step.changes.iter().filter(|change| {
+            change.time_us.is_none()
+                && self.outdated.premises(change.switch).has_an_unlisted_daemon()
+                && !change.ops.iter().any(|it| *it == Op::Clear)
+        });
+        by_hand.flat_map(|change| {
+            change.ops.iter().filter_map(|op| {
+                let Op::SetRoute { action, .. } = op else { return None };
+                let Action::Ports(ports) = action.forwarding() else { return None };
+                (ports.len() > 1).then_some((change.switch, op, ports))
+            })
+        })
     }
 
-    /// An edge port that was dumped as down may have lacked the routes for its subnets, which come back
-    /// with it. They come with its opening, and are there before each later step.
-    fn suppose_subnets(&self, step: &Step, set: &[(End, bool)]) -> Supposition {
-        let mut supposed = Supposition::default();
-        let was_down = |end: &End| self.outdated.premises(end.0).was_dumped_down(&end.1);
-        let opening =
-            set.iter().filter(|it| it.1 && was_down(&it.0)).map(|it| (it.0.clone(), false));
-        let is_left = |end: &End| !set.iter().any(|it| it.0 == *end);
-        let opened = self.outdated.opened_ports().filter(is_left).map(|it| (it, true));
-        for (end, is_open) in opening.chain(opened).filter(|it| self.far_end(&it.0).is_none()) {
-            for (vrf, dst) in self.missing_subnets(step, &end) {
-                let action = Action::Ports([&end.1].into_iter().collect());
-                let to = if is_open { &mut supposed.before } else { &mut supposed.beside };
-                add(to, end.0, [Op::SetRoute { vrf, dst, action }]);
-                supposed
-                    .reasons
-                    .push(format!("{} brings back its route for {dst}", self.name_of(&end)));
-            }
-        }
-        supposed
+    /// Such a route goes on using a port that has no carrier. Its agent says so only once it is installed.
+    fn doubt_static_multipaths<'a>(
+        &self,
+        step: &'a Step,
+        earlier: impl IntoIterator<Item = &'a Step>,
+    ) -> Option<Judgement> {
+        let set = Vec::from_iter(step.ops().filter_map(|(switch, op)| match op {
+            Op::SetPort { port, up } => Some(((switch, port.clone()), *up)),
+            _ => None,
+        }));
+        let set_to = |end: &End| set.iter().rfind(|it| it.0 == *end).map(|it| it.1);
+        let is_down = |end: &End| set_to(end).map_or_else(|| self.is_down(end), |up| !up);
+        let earlier = earlier.into_iter().take_while(|_| set.iter().any(|it| !it.1));
+        let standing =
+            earlier.flat_map(|it| self.static_multipaths(it)).filter(|&(switch, op, _)| {
+                op.written().is_some_and(|key| !writes(step, switch, key))
+                    && self.restoring(switch, op) == std::slice::from_ref(op)
+            });
+        let mut all =
+            self.static_multipaths(step).map(|it| (it, true)).chain(standing.map(|it| (it, false)));
+        all.find_map(|((switch, op, ports), is_new)| {
+            let (_, dst) = op.route()?;
+            let ends = || ports.iter().map(|it| (switch, Name::from(it)));
+            let is_dead = |end: &End| {
+                let (Some(own), Some(far)) = (self.dumped(end), self.far_end(end)) else { return false };
+                let lacks_carrier = match is_down(end) {
+                    true => own.state == PortState::NoCarrier && set_to(end).is_none(),
+                    false => is_down(&far),
+                };
+                lacks_carrier
+                    && (is_new || set_to(&far) == Some(false))
+                    && !own.needs_carrier.contains(&dst.family())
+                    && ends().any(|it| it != *end && !is_down(&it))
+            };
+            let detail = format!(
+                "a route by hand is static, so the one for {dst} would go on using {} with no carrier; \
+                 leave that port out of it",
+                self.name_of(&ends().find(is_dead)?)
+            );
+            Some(doubt(Reason::Unmodelled, detail))
+        })
     }
 
     /// Once a port that was dumped as up is open again, nothing shows that its subnets went with a shut.
@@ -290,17 +358,17 @@ impl Plane {
     }
 }
 
-fn add(step: &mut Step, switch: SwitchId, ops: impl IntoIterator<Item = Op>) {
+pub(crate) fn add(step: &mut Step, switch: SwitchId, ops: impl IntoIterator<Item = Op>) {
     match step.changes.iter_mut().rfind(|it| it.switch == switch) {
         Some(change) => change.ops.extend(ops),
         None => step.changes.push(Change::new(switch, Seq(0), ops.into_iter().collect())),
     }
 }
 
-fn writes(step: &Step, switch: SwitchId, key: Written) -> bool {
+pub(crate) fn writes(step: &Step, switch: SwitchId, key: Written) -> bool {
     step.ops().any(|(at, op)| at == switch && op.written().as_ref() == Some(&key))
 }
 
-fn doubt(reason: Reason, detail: String) -> Judgement {
+pub(crate) fn doubt(reason: Reason, detail: String) -> Judgement {
     Judgement { doubt: Some(reason), detail: Some(detail), ..Judgement::default() }
 }

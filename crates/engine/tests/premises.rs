@@ -8,7 +8,7 @@ use hopcheck_model::{
     Outcome, PortSet, Prefix, Premise, Role, Scope, Seq, Stage, Step, Subject, SwitchId, Tables,
     Target, Targets, VrfId,
 };
-use hopcheck_model::{DumpedPort, PortState};
+use hopcheck_model::{DumpedPort, PortState, VolatilePorts};
 
 /// Draws a number below this one.
 type Below<'a> = &'a mut dyn FnMut(u64) -> u64;
@@ -257,6 +257,30 @@ fn falls_back(tables: &Tables, scope: &Scope) -> bool {
 #[test]
 fn a_flushed_route_is_in_doubt_just_while_another_would_take_its_packets() {
     hold_against(|below| vec![any_op_beside_a_flush(below)], falls_back);
+}
+
+fn any_op_beside_a_reopening(below: Below) -> Op {
+    let (needs_carrier, routing) = Default::default();
+    let dumped = DumpedPort { port: "a".into(), state: PortState::Up, needs_carrier, routing };
+    let volatile = VolatilePorts { addresses: ports("a"), next_hops: ports("a") };
+    match below(24) {
+        0..3 => Op::SetPremise(Premise::of_dumped(dumped).into()),
+        3..6 => Op::SetPremise(Premise::of_volatile(volatile).into()),
+        6..9 => Op::SetPremise(Premise::of_unshut("a").into()),
+        9 => Op::Clear,
+        roll => Op::SetPort { port: "a".into(), up: roll % 3 > 0 },
+    }
+}
+
+#[test]
+fn a_port_is_in_doubt_just_while_it_is_up_after_a_shut_and_a_shut_can_be_taken_back() {
+    hold_against(
+        |below| vec![any_op_beside_a_reopening(below)],
+        |tables, _| {
+            let ids = Vec::from_iter(tables.premises.by_id().keys());
+            tables.down.is_empty() && ids == ["flush a", "volatile ports"]
+        },
+    );
 }
 
 #[test]

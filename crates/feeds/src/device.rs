@@ -62,6 +62,8 @@ pub struct Device {
     pub(crate) is_linux: bool,
     /// A routing daemon or a next-hop object keeps some of those right when a link fails.
     pub(crate) has_mended_routes: bool,
+    /// The ports of the next-hop objects that no daemon looks after.
+    pub(crate) next_hop_object_ports: BTreeSet<Name>,
     /// The prefixes that have a route which neither keeps.
     pub(crate) static_prefixes: BTreeSet<Prefix>,
     /// For each port with an IPv4 gateway, how many such next hops a routing daemon has there. With any, it talks to that.
@@ -123,6 +125,8 @@ pub struct Interface {
     /// It has the flag `NOARP`, so the kernel gives each neighbour an entry with the interface's own address.
     pub asks_nobody: bool,
     pub takes_no_ipv6: bool,
+    /// With `keep_addr_on_down`, its IPv6 addresses outlast a shut.
+    pub keeps_addresses: bool,
     /// The families in which routes pass over it while it has no carrier.
     pub ignores_linkdown: BTreeSet<Family>,
     /// The families in which its packets may be exempt from IPsec's policies.

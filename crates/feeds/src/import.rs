@@ -286,6 +286,7 @@ fn lower(
                 |dst| dumped.contains(&dst) && !device.static_prefixes.contains(&dst);
             lowered.tables.claim_daemon_routes(is_the_daemons, |it| network.vrf_name(it).clone());
         }
+        crate::lower::claim_unshut_ports(device, &mut lowered.tables);
         if has_rules {
             claim_filters(&mut lowered.tables);
         }

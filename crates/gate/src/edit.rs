@@ -50,7 +50,7 @@ impl<T: Clone> Gate<T> {
             let Candidate { asker, asked, .. } = candidate;
             let run = DryRun { asker, step, atomic: true, asked, network: network.into() };
             self.check_dry_run(run, view);
-            self.dry_runs.advance(view, &mut self.out);
+            self.dry_runs.advance(&self.pending, view, &mut self.out);
             return None;
         }
         (edit.network, edit.waived) = (network.into(), view.waived_for(&step));

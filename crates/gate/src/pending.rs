@@ -28,7 +28,7 @@ use crate::shuts::{End, LinkChange, Shuts};
 use crate::{Gate, Moment, View};
 
 /// How long a candidate waits for an agent.
-const PATIENCE_US: u64 = 1_000_000;
+pub(crate) const PATIENCE_US: u64 = 1_000_000;
 const SILENCE_US: u64 = 5_000_000;
 /// With more pending than this, a switch's overdue changes are dropped, as its agent may be gone.
 const MOST_CHANGES: usize = 100_000;
@@ -333,14 +333,6 @@ impl Pending {
                 cause: self.own_cause(change, candidate.asked, view)?,
             })
         };
-        let shut = |(switch, port): End| {
-            let router = self.router(switch, view)?;
-            let earlier = router.multipath_by(&port).filter(|&it| router.awaits(it, switch, view));
-            let mut with_it = candidate.changes().iter().filter(|it| it.switch == switch);
-            let uses_it = |op| multipath_of(op).is_some_and(|it| it.contains(&port));
-            let seq = earlier.or_else(|| Some(with_it.find(|it| it.ops.iter().any(uses_it))?.seq));
-            Some(Delay { switch, cause: Cause::Shuts(port, seq?) })
-        };
         let opened = |LinkChange { near, far, .. }| {
             self.router(far.0, view).filter(|_| view.sequencer.reports_progress(far.0))?;
             let is_pending = |through| installs.may_shut(near.0, &near.1, through);
@@ -355,10 +347,44 @@ impl Pending {
         };
         let (changes, network) = (candidate.changes().iter(), candidate.network(view));
         let links = changes.flat_map(|it| LinkChange::all_of(it, network));
-        let (unshuts, shuts): (Vec<_>, Vec<_>) = links.partition(|it| it.up);
         (candidate.changes().iter().find_map(own))
-            .or_else(|| shuts.into_iter().flat_map(|it| [it.near, it.far]).find_map(shut))
-            .or_else(|| unshuts.into_iter().find_map(opened))
+            .or_else(|| self.delay_of_shuts([candidate.changes(); 2], network, view))
+            .or_else(|| links.filter(|it| it.up).find_map(opened))
+    }
+
+    /// The routes of the changes `beside` count as pending too.
+    fn delay_of_shuts<T>(
+        &self,
+        [changes, beside]: [&[Change]; 2],
+        network: &Network,
+        view: &View<T>,
+    ) -> Option<Delay> {
+        let shut = |(switch, port): End| {
+            let router = self.router(switch, view)?;
+            let earlier = router.multipath_by(&port).filter(|&it| router.awaits(it, switch, view));
+            let mut with_it = beside.iter().filter(|it| it.switch == switch);
+            let uses_it = |op| multipath_of(op).is_some_and(|it| it.contains(&port));
+            let seq = earlier.or_else(|| Some(with_it.find(|it| it.ops.iter().any(uses_it))?.seq));
+            Some(Delay { switch, cause: Cause::Shuts(port, seq?) })
+        };
+        let links = changes.iter().flat_map(|it| LinkChange::all_of(it, network));
+        links.filter(|it| !it.up).flat_map(|it| [it.near, it.far]).find_map(shut)
+    }
+
+    /// For a step of a dry run that shuts a link which a pending multipath route uses. The engine judges
+    /// the run's own routes.
+    pub(crate) fn doubt_shuts<T>(
+        &self,
+        step: &Step,
+        network: &Network,
+        view: &View<T>,
+    ) -> Option<Judgement> {
+        let detail = self.delay_of_shuts([&step.changes, &[]], network, view)?.describe(network);
+        Some(Judgement {
+            doubt: Some(Reason::Pending),
+            detail: Some(detail),
+            ..Judgement::default()
+        })
     }
 
     fn own_cause<T>(&self, change: &Change, asked: Moment, view: &View<T>) -> Option<Cause> {

@@ -131,6 +131,7 @@ impl<T: Clone> Gate<T> {
         let (mut inverse, undone) = pending.inverse.take().expect("it is due");
         inverse.is_whole =
             self.installs.needs_whole_inverse(pending.switch, pending.seq) == Some(true);
+        inverse.is_not_installed = pending.terms.is_not_installed;
         let unretained = inverse.earlier_needed();
         pending.later.iter().for_each(inverse.noter());
         // An earlier change has been undone meanwhile.

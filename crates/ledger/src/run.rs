@@ -86,6 +86,9 @@ impl Writes {
     }
 
     pub fn push(&mut self, switch: SwitchId, op: &Op) {
+        if let Some(implied) = op.implied() {
+            self.push(switch, &implied);
+        }
         match self.pieces.last_mut() {
             Some(piece) if piece.len() < Self::PIECE_LEN => piece.push(switch, op),
             _ => self.pieces.push(Rules::from_iter([(switch, op)])),

@@ -26,7 +26,7 @@ pub fn discovery_header((ip, subnet): (IpAddr, Prefix), arrives: bool, is_questi
 
 impl Interface {
     /// With no IPv4 subnet, its IPv4 routes have IPv6 next hops.
-    fn needs_discovery_for_ipv4(&self) -> bool {
+    pub(crate) fn needs_discovery_for_ipv4(&self) -> bool {
         !self.addresses.iter().any(|it| it.ip.is_ipv4() && it.length < 32)
     }
 }

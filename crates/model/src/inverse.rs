@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Meta, Op, Seq, SwitchId, Tables};
+use crate::{Change, Meta, Name, Op, Seq, SwitchId, Tables, Written};
 
 /// An undo's `meta`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -30,12 +30,15 @@ pub struct Inverse {
     keys: Vec<Op>,
     /// The static routes by the ports that it shuts. Linux flushes those, so its inverse sets them again.
     flushed: Vec<Op>,
+    /// The premises that went with those shuts, each with its port. They hold again if it was never installed.
+    unshut: Vec<(Name, Op)>,
     /// The first change that counts, and those keys' values before it.
     first: Seq,
     start: Box<Tables>,
     changes: BTreeMap<Seq, Noted>,
     /// It also writes the keys that keep their values, since the switch may have others.
     pub is_whole: bool,
+    pub is_not_installed: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -66,8 +69,23 @@ impl Inverse {
         let by_shut = shut.flat_map(|port| before.static_routes_by(port));
         let flushed =
             by_shut.filter(|op| op.route().is_some_and(|it| written.insert(it))).collect();
-        let mut inverse =
-            Self { switch, seq, keys, flushed, first: seq, start, changes, is_whole: false };
+        let unshut = change.ops.iter().filter_map(|op| match op {
+            Op::SetPort { port, up: false } => Some((port.clone(), before.premises.unshut(port)?)),
+            _ => None,
+        });
+        let (unshut, is_whole, is_not_installed) = (unshut.collect(), false, false);
+        let mut inverse = Self {
+            switch,
+            seq,
+            keys,
+            flushed,
+            unshut,
+            first: seq,
+            start,
+            changes,
+            is_whole,
+            is_not_installed,
+        };
         inverse.start_at(seq, before);
         inverse
     }
@@ -156,6 +174,12 @@ impl Inverse {
                 && is_kept(op)
         };
         ops.extend(self.flushed.iter().filter(is_due).cloned());
+        let unshut = self.unshut.iter().filter(|(port, op)| {
+            self.is_not_installed
+                && !later.contains(&Some(Written::Port(port)))
+                && !ops.contains(op)
+        });
+        ops.extend(Vec::from_iter(unshut.map(|it| it.1.clone())));
         let meta = serde_json::value::to_raw_value(&note).expect("a note is plain data");
         let change = Change { meta: Some(Meta::new(&meta)), ..Change::new(self.switch, seq, ops) };
         (change, note.overtaken)

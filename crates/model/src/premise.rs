@@ -10,6 +10,7 @@ mod exits;
 mod flush;
 mod lowered;
 mod ports;
+mod reopening;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -21,8 +22,9 @@ pub use self::daemon::DaemonRoutes;
 pub use self::exits::{DoubtedExits, ManagementPorts};
 pub use self::ports::{DumpedPort, PortState, Routing};
 use self::ports::{Ports, far_end, may_be_up};
+pub use self::reopening::VolatilePorts;
 use crate::{Action, Hook, Match, Name, Op, PortSet, Prefix, Stage, Unmodelled, VrfId};
-use crate::{Filter, Network, SwitchId, Target};
+use crate::{Filter, Interface, Network, SwitchId, Target};
 
 /// This and its parts are stored formats.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,6 +59,10 @@ pub enum Claim {
     Carried { port: Name, by: Name },
     /// A daemon or a next-hop object keeps these routes. With any such claim, all others are static.
     Daemon(DaemonRoutes),
+    /// What a shut takes away for good. With this claim, a dumped port that lacks the next has been shut.
+    Volatile(VolatilePorts),
+    /// The port that its id names hasn't been set down since its dump: see [`Op::implied`].
+    Unshut,
 }
 
 /// The packets that are in doubt where a route breaks a claim. `arrivals` may limit them further.
@@ -194,6 +200,7 @@ pub struct Premises {
     of_ports: ById,
     of_daemon: ById,
     lowered: ById,
+    volatile: ById,
 }
 
 impl Premises {
@@ -247,7 +254,7 @@ impl Premises {
         old.as_ref() != new
     }
 
-    /// A filter's premise is found by its id.
+    /// A filter's premise is found by its id, and so is an unshut port's.
     fn index_for(&mut self, claim: &Claim) -> Option<&mut ById> {
         match *claim {
             Claim::Routes { vrf, dst, .. } => Some(self.of_routes.entry((vrf, dst)).or_default()),
@@ -257,7 +264,8 @@ impl Premises {
             | Claim::Carried { .. } => Some(&mut self.of_ports),
             Claim::Daemon(_) => Some(&mut self.of_daemon),
             Claim::Lowered => Some(&mut self.lowered),
-            Claim::Filter(_) => None,
+            Claim::Volatile(_) => Some(&mut self.volatile),
+            Claim::Filter(_) | Claim::Unshut => None,
         }
     }
 
@@ -319,6 +327,7 @@ impl Premises {
     /// down, and its premises.
     pub fn broken_by_ports<'a>(
         at @ (_, switch): (&Network, SwitchId),
+        interfaces: &[Interface],
         of: impl Fn(SwitchId) -> Ports<'a>,
     ) -> Vec<Unmodelled> {
         let (down, own) = of(switch);
@@ -327,7 +336,8 @@ impl Premises {
             Claim::Port { port, up: false } => !down.contains(port) || may_be_up(at, port, &of),
             claim => claim.is_broken_by_shuts(down),
         };
-        own.of_ports.values().filter(is_broken).map(|it| it.rule(Match::ANY, None)).collect()
+        let rules = own.of_ports.values().filter(is_broken).map(|it| it.rule(Match::ANY, None));
+        rules.chain(Self::broken_by_reopenings(at, interfaces, &of)).collect()
     }
 
     /// The rules that stand for filters which send packets out of a port that their routes may not take.

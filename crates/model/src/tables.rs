@@ -19,6 +19,9 @@ pub struct Tables {
 
 impl Tables {
     pub fn apply(&mut self, op: &Op) {
+        if let Some(implied) = op.implied() {
+            self.apply(&implied);
+        }
         match op.clone() {
             Op::SetRoute { vrf, dst, action } => drop(self.routes.insert((vrf, dst), action)),
             Op::DeleteRoute { vrf, dst } => drop(self.routes.remove(&(vrf, dst))),
@@ -81,6 +84,11 @@ impl Tables {
             differences(self.premises.by_id(), target.premises.by_id())
                 .map(|(id, premise)| premise.map_or(Op::DeletePremise { id }, Op::SetPremise)),
         );
+        // Setting a port down deletes this premise, so it is set even if both have it.
+        for port in self.down.symmetric_difference(&target.down) {
+            let unshut = target.premises.unshut(port);
+            ops.extend(unshut.filter(|it| self.premises.unshut(port).as_ref() == Some(it)));
+        }
         if self.interfaces != target.interfaces {
             ops.push(Op::SetInterfaces(target.interfaces.clone()));
         }

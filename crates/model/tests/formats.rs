@@ -34,6 +34,8 @@ const CHANGE: &str = r#"{"switch": "tor1", "seq": 7, "after": {"agg1": 12}, "tim
   {"op": "set_premise", "id": "z", "port": "h1.7", "carried_by": "h1", "why": ""},
   {"op": "set_premise", "id": "a", "vrf": "blue", "ports": ["up1"], "daemon": [["10.1.0.0/16", 24], ["::/0", 0]], "why": ""},
   {"op": "set_premise", "id": "b", "subject": "::/0", "subject_vrf": "blue", "dst": "10.0.0.1", "why": ""},
+  {"op": "set_premise", "id": "c", "lose_addresses": ["h1"], "lose_next_hops": [], "why": ""},
+  {"op": "set_premise", "id": "unshut h1", "unshut": true, "why": ""},
   {"op": "delete_premise", "id": "s"},
   {"op": "set_unmodelled", "id": "miss", "stage": "out", "priority": -4, "ports": ["h1"], "why": ""},
   {"op": "set_unmodelled", "id": "mpls", "stage": "route", "priority": 8, "match": {"vrf": "blue"}, "why": ""},

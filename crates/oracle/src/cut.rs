@@ -2,7 +2,7 @@
 
 use crate::table::Table;
 use hopcheck_model::{Change, Fields, Intent, Key, Network, Op, Step, SwitchId, VrfId};
-use hopcheck_model::{DoubtedExits, Match, Prefix, Premises, Unmodelled};
+use hopcheck_model::{DoubtedExits, Hook, Match, Port, Prefix, Premises, Unmodelled};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -70,7 +70,7 @@ impl Cut {
                 route.and_then(|(dst, it)| exits.taken_by_route((at.0, dst), it, groups, own));
             premises.broken_at(at, route, groups).into_iter().chain(taken)
         });
-        let by_ports = Premises::broken_by_ports((&self.network, switch), of);
+        let by_ports = Premises::broken_by_ports((&self.network, switch), interfaces, of);
         let by_edits = premises.broken_by_edits(self.table(switch).filters(), matters);
         let filters = self.table(switch).filters().take_while(|_| !premises.is_empty());
         by_filters.extend(
@@ -83,10 +83,37 @@ impl Cut {
     pub fn connected_doubts(&self, switch: SwitchId) -> impl Iterator<Item = Unmodelled> {
         let Table { premises, routes, interfaces, down, .. } = self.table(switch);
         let route = |(vrf, dst)| Some(routes.longest(vrf, dst).filter(|it| it.0 == dst)?.1.clone());
-        let missing = premises
-            .opened(down, interfaces)
-            .flat_map(move |it| it.missing_routes(&self.network, route));
+        let opened =
+            premises.opened(down).filter_map(|port| interfaces.iter().find(|it| it.name == *port));
+        let missing = opened.flat_map(move |it| it.missing_routes(&self.network, route));
         missing.chain(premises.lost_addresses(&self.network, down, interfaces))
+    }
+
+    /// The rule for a choice of ports that has one whose far end is reported as down, while this end has
+    /// yet to say what it makes of that. Only traces meet it.
+    pub fn disputed_choice(
+        &self,
+        switch: SwitchId,
+        (vrf, host): (VrfId, Prefix),
+    ) -> Option<Unmodelled> {
+        let (own, of) =
+            (self.table(switch), |at| (&self.table(at).down, &*self.table(at).premises));
+        let (dst, action) = own.routes.longest(vrf, host).filter(|_| !own.premises.is_empty())?;
+        let exits =
+            Vec::from_iter(own.ports_of(action.forwarding()).filter(|it| !own.down.contains(*it)));
+        let is_disputed = |port: &&&str| match self.network.switch(switch).ports.get(**port) {
+            Some(Port::Link { peer, peer_port }) => {
+                Premises::is_disputed((&self.network, *peer), peer_port, of)
+            }
+            _ => false,
+        };
+        let port = exits.iter().filter(|_| exits.len() > 1).find(is_disputed)?;
+        Some(Unmodelled {
+            id: format!("route {dst} by {port}").into(),
+            matching: Match::route(vrf, dst),
+            hook: Some(Hook::Route { length: dst.length() }),
+            why: "the port's far end is down, and it may still take its share; if not, set it down too".into(),
+        })
     }
 
     pub fn table(&self, switch: SwitchId) -> &Table {

@@ -56,7 +56,10 @@ impl Table {
                 Op::SetFilter(filter) => self.set_filter(filter),
                 Op::DeleteFilter { id } => self.delete_filter(id),
                 Op::SetPort { port, up: true } => _ = self.down.remove(port),
-                Op::SetPort { port, up: false } => _ = self.down.insert(port.clone()),
+                Op::SetPort { port, up: false } => {
+                    self.down.insert(port.clone());
+                    self.apply(op.implied().as_slice());
+                }
                 Op::Clear => {
                     let Table { down, local, interfaces, .. } = std::mem::take(self);
                     *self = Table { down, local, interfaces, ..Table::default() };

@@ -152,7 +152,9 @@ impl States {
                 matching.holds(&outer) || leaving.any(|it| matching.holds(&outermost(it).header()))
             };
             let outdated = cut.outdated(state.switch, others.into_iter().chain(hosts), may_act);
-            let outdated = Vec::from_iter(outdated.chain(cut.connected_doubts(state.switch)));
+            let outdated = outdated.chain(cut.connected_doubts(state.switch));
+            let outdated =
+                Vec::from_iter(outdated.chain(cut.disputed_choice(state.switch, hosts[0])));
             let rules = table.unmodelled.values().map(|it| &**it).chain(&outdated);
             let met = rules.filter(|rule| comes_to(rule, cut, &state, &moves));
             states

@@ -2,7 +2,9 @@
 
 use foldhash::HashMap;
 use hopcheck_model::json::Json;
-use hopcheck_model::{Change, Judgement, Meta, Network, Position, Seq, SwitchId, Targets, Verdict};
+use hopcheck_model::{
+    Change, Judgement, Meta, Network, Position, Reason, Seq, SwitchId, Targets, Verdict,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -59,10 +61,11 @@ pub struct Blocked {
 }
 
 impl Report {
-    /// For the verdict of a dry run, if that rests on a blind switch. The changes get one as a single
+    /// For the verdict of a dry run, if that rests on a blind switch or a pending change. The changes get one as a single
     /// step, and then one each in the plan's order, since they may make a detour that the end doesn't show.
     pub fn of_blind_spot(verdict: Verdict) -> Option<Self> {
-        let is_blind = verdict.unknown_reason() == Some(hopcheck_model::Reason::BlindSpot);
+        let is_blind =
+            matches!(verdict.unknown_reason(), Some(Reason::BlindSpot | Reason::Pending));
         let verdict = Some(Verdict { switch: None, seq: None, meta: None, ..verdict });
         is_blind.then(|| Report { plan: Conclusion::Unknown, verdict, ..Report::default() })
     }

@@ -97,9 +97,10 @@ impl<'a> Local<'a> {
                 Move::TakeBack(change) => {
                     self.engine.apply(&self.undo.remove(change).expect("it is applied"))
                 }
-                Move::Judge(all) => results.judged.push(self.judge(&joined(all))),
+                Move::Judge(all) => results.judged.push(self.judge(&joined(all), &step)),
                 &Move::Require(change) => {
-                    results.has_failed = results.has_failed || !passes(&self.judge(step(change)).0);
+                    results.has_failed =
+                        results.has_failed || !passes(&self.judge(step(change), &step).0);
                 }
                 Move::Sift(round, stirring) => {
                     let stirring: HashSet<_> = stirring.iter().copied().collect();
@@ -113,8 +114,10 @@ impl<'a> Local<'a> {
         results
     }
 
-    fn judge(&mut self, step: &Step) -> (Judgement, bool) {
-        let (mut doubt, met) = self.engine.doubt_by_hand(step, &self.blind).unwrap_or_default();
+    fn judge<'s>(&mut self, step: &Step, steps: impl Fn(usize) -> &'s Step) -> (Judgement, bool) {
+        let applied = self.undo.keys().map(|&it| steps(it));
+        let (mut doubt, met) =
+            self.engine.doubt_by_hand(step, applied, &self.blind).unwrap_or_default();
         doubt.doubt = met.map(|_| Reason::BlindSpot).or(doubt.doubt);
         let (undo, stirs) = (self.engine.inverse(step), self.engine.stirs());
         let mut judgement = match self.blind.switches.is_empty() {

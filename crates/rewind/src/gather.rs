@@ -125,6 +125,8 @@ fn key(switch: SwitchId, id: &Name) -> u32 {
 
 pub(crate) fn id_of(op: &Op) -> Option<&Name> {
     match op {
+        // It goes with a port's state.
+        _ if op.writes_an_implied_key() => None,
         Op::SetFilter(filter) => Some(&filter.id),
         Op::SetUnmodelled(rule) => Some(&rule.id),
         Op::SetLocal(local) => Some(&local.id),

@@ -13,7 +13,8 @@ use crate::reach::is_global;
 pub(crate) fn apply_net<'a>(engine: &mut Engine, steps: impl Iterator<Item = &'a Step>) {
     let mut changes = Vec::new();
     for step in steps {
-        if is_global(step) || step.ops().any(|(_, op)| *op == Op::Clear) {
+        if is_global(step) || step.ops().any(|(switch, op)| writes_several_keys(engine, switch, op))
+        {
             apply_last_writes(engine, std::mem::take(&mut changes));
             engine.apply(step);
         } else {
@@ -21,6 +22,11 @@ pub(crate) fn apply_net<'a>(engine: &mut Engine, steps: impl Iterator<Item = &'a
         }
     }
     apply_last_writes(engine, changes);
+}
+
+fn writes_several_keys(engine: &Engine, switch: SwitchId, op: &Op) -> bool {
+    *op == Op::Clear
+        || matches!(op, Op::SetPort { up: false, .. }) && engine.remembers_shuts(switch)
 }
 
 /// Each change is a step of its own. In one step, every changed switch would be looked at for the

@@ -42,6 +42,11 @@ impl Plane {
                     action,
                 })]
             }
+            Op::SetPort { port, .. } => {
+                let mut ops = self.tables.restoring(switch, op);
+                ops.extend(self.outdated.premises(switch).unshut(port));
+                ops
+            }
             Op::Clear => {
                 let rules = self.unmodelled.declared(switch).cloned().map(Op::SetUnmodelled);
                 let premises = self.outdated.premises(switch).by_id().values().cloned();

@@ -123,10 +123,13 @@ impl Outdated {
         self.premises(switch).bear_on_routes() || self.exits.contains_key(&switch)
     }
 
-    /// Passes over operations on anything but premises, interfaces, filters and routes.
+    /// Passes over operations on anything but premises, ports, interfaces, filters and routes.
     #[inline]
     pub(super) fn apply(&mut self, switch: SwitchId, op: &Op, tables: &Tables) {
         match *op {
+            Op::SetPort { .. } if !self.premises(switch).is_empty() => {
+                op.implied().iter().for_each(|it| self.apply(switch, it, tables));
+            }
             Op::SetFilter(ref new) => {
                 let foreign = Some(new).filter(|it| !tables.keeps_filter(&it.matching));
                 self.note_foreign(switch, &new.id, foreign);
@@ -199,7 +202,7 @@ impl Plane {
     }
 
     /// A switch's route for a prefix, as far as the shard knows.
-    pub(super) fn known_route(&self, switch: SwitchId, dest: Dest) -> Option<Action> {
+    pub(crate) fn known_route(&self, switch: SwitchId, dest: Dest) -> Option<Action> {
         if !self.tables.holds(dest.into()) {
             return self.outdated.followed.get(switch, dest).cloned();
         }
@@ -246,8 +249,8 @@ impl Plane {
             let (down, interfaces) = (self.down_around(switch), self.outdated.interfaces(switch));
             let of = |at| (&down[&at], self.outdated.premises(at));
             let new = DoubtedExits::of((self.network(), switch), &interfaces, of);
-            let opened = self.outdated.premises(switch).opened(&down[&switch], &interfaces);
-            let opened = Vec::from_iter(opened.map(|it| it.name.clone()));
+            let opened =
+                Vec::from_iter(self.outdated.premises(switch).opened(&down[&switch]).cloned());
             match Premises::disputed_ports((self.network(), switch), of) {
                 ports if ports.is_empty() => self.outdated.disputed.remove(&switch),
                 ports => self.outdated.disputed.insert(switch, ports),
@@ -287,6 +290,9 @@ impl Plane {
                 ids.chain(foreign.map(|it| &it.id)).map(|id| (switch, Part::Filter(id.clone()))),
             );
         }
+        let redeclared = self.outdated.redeclared.iter();
+        let redeclared = redeclared.filter(|&&it| self.outdated.premises(it).remember_shuts());
+        places.extend(redeclared.map(|&it| (it, Part::Ports)));
         whole.extend(self.review_exits(&whole));
         let (tables, delta, outdated) = (&self.tables, &self.tables.delta, &self.outdated);
         let premises = |switch| outdated.premises(switch);
@@ -396,7 +402,9 @@ impl Plane {
             Part::Ports => {
                 let down = self.down_around(switch);
                 let of = |at| (&down[&at], self.outdated.premises(at));
-                let mut rules = Premises::broken_by_ports((self.network(), switch), of);
+                let interfaces = self.outdated.interfaces(switch);
+                let mut rules =
+                    Premises::broken_by_ports((self.network(), switch), &interfaces, of);
                 let filters =
                     Vec::from_iter(own.filters.iter(Side::After).map(|it| own.filter(it.0)));
                 rules.extend(premises.broken_by_filters(&filters, groups));

@@ -94,6 +94,8 @@ pub fn add_route(device: &mut Device, links: &IpLinks, route: &IpRoute) {
     device.static_choices.extend(route.static_choice());
     device.has_mended_routes |= route.is_mended();
     device.static_prefixes.extend((!route.is_mended()).then_some(route.dst));
+    let by_objects = route.hops.iter().filter(|_| route.next_hop_id.is_some() && route.is_static());
+    device.next_hop_object_ports.extend(by_objects.filter_map(|it| it.dev.clone()));
     let in_reserve = route.ports_in_reserve().filter(|it| !device.is_up(it));
     device.watched_ports.extend(Vec::from_iter(in_reserve.cloned()));
     let asked = route.hops.iter().filter(|it| it.gateway.is_some() && needs_arp(it.gateway));

@@ -24,6 +24,8 @@ pub(super) fn read(device: &mut Device, links: &IpLinks, dumps: &Dumps) -> anyho
 
 fn add(device: &mut Device, text: &str, family: Family) -> anyhow::Result<()> {
     let start = if family == Family::V4 { "net.ipv4.conf." } else { "net.ipv6.conf." };
+    // The value for all decides, unless it is 0.
+    let keeps_none = text.contains("net.ipv6.conf.all.keep_addr_on_down = -");
     for line in text.lines().filter(|it| !it.trim().is_empty()) {
         let setting = line.strip_prefix(start).and_then(|it| {
             let (key, value) = it.split_once(" =")?;
@@ -45,6 +47,9 @@ fn add(device: &mut Device, text: &str, family: Family) -> anyhow::Result<()> {
                 "disable_policy" | "disable_xfrm" => _ = interface.may_skip_ipsec.insert(family),
                 "force_forwarding" => _ = interface.does_not_forward.remove(&family),
                 "ignore_routes_with_linkdown" => _ = interface.ignores_linkdown.insert(family),
+                "keep_addr_on_down" => {
+                    interface.keeps_addresses |= !keeps_none && !value.starts_with('-')
+                }
                 "arp_announce" => interface.asks_from_its_own = true,
                 "arp_ignore" | "arp_filter" => {
                     let answers = match (key, value) {

@@ -37,7 +37,8 @@ pub use self::directory::{Directory, Surroundings};
 use self::fib::{Fibs, RouteEffect};
 pub use self::premises::{claim_filters, is_of_a_backup, keep_used_ids};
 pub(crate) use self::premises::{
-    end_premises_of_repaired_ports, restate_inner_premises, restate_lowered, watch_far_ends,
+    claim_unshut_ports, end_premises_of_repaired_ports, restate_inner_premises, restate_lowered,
+    watch_far_ends,
 };
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, RouteTarget, RoutingTable, host};
 use crate::special_addresses::is_forwarded;

@@ -349,3 +349,79 @@ fn an_opening_and_a_route_that_loop_together_do_not_both_pass() {
     cluster.run("submit", &["--if-safe", "--atomic", "-"], &both_open()).exits(0);
     assert!(cluster.run("submit", &["--if-safe", "-"], &looping).exits(1).stdout.contains("loop"));
 }
+
+fn check_with_intent(dir: &TempDir, intent: &Value, lines: &str) -> Run {
+    std::fs::write(dir.path().join("intents.jsonl"), intent.to_string()).unwrap();
+    let args = "check --network network.json --base base.jsonl --intents intents.jsonl -";
+    Run::new(dir.path(), &Vec::from_iter(args.split(' ')), lines)
+}
+
+#[test]
+fn a_change_that_is_not_gated_is_judged_with_the_subnets_of_an_opened_port() {
+    let deny = json!({"op": "set_filter", "id": "f", "priority": 9, "match": {"dst": "10.2.2.0/24"}, "action": "deny"});
+    let intent = json!({"id": "apart", "must": "not_reach", "match": {"dst": "10.2.2.9"}});
+    let lifting = json!({"switch": "r1", "seq": 4, "ops": [{"op": "delete_filter", "id": "f"}]});
+    let mut report = lifting.clone();
+    report["time_us"] = 1.into();
+    // The port is dumped as shut, or its shut deletes the route.
+    for flags in ["BROADCAST", UP] {
+        let dir = import(&[(flags, "")]);
+        let shut = [set_q(false), json!({"op": "delete_route", "dst": "10.2.2.0/24"})];
+        let opening = change("r1", 1, std::slice::from_ref(&deny))
+            + &change("r1", 2, &shut)
+            + &change("r1", 3, &[set_q(true)]);
+        let checked = check_with_intent(&dir, &intent, &format!("{opening}{report}")).stdout;
+        assert!(checked.contains("unknown r1 #4"), "{checked}");
+
+        let cluster = loaded(&dir);
+        cluster.submit(&opening);
+        cluster.run("intents", &["set", "-"], &intent.to_string());
+        let said = cluster.submit(&lifting.to_string()).exits(3).stdout;
+        assert!(said.contains("brings back its route for 10.2.2.0/24"), "{said}");
+        cluster.submit(&change("r1", 5, &[route("10.7.0.0/24", &["lan"])])).exits(0);
+    }
+}
+
+#[test]
+fn and_raises_no_alarm_that_only_their_lack_would() {
+    let dir = import(&[(UP, "10.1.2.0/24 via 10.2.1.2 dev p"), (UP, "")]);
+    let cluster = loaded(&dir);
+    let set_lan = |up| json!({"op": "set_port", "port": "lan", "up": up});
+    let shut = [set_lan(false), json!({"op": "delete_route", "dst": "10.1.2.0/24"})];
+    cluster.submit(&(change("r2", 1, &shut) + &change("r2", 2, &[set_lan(true)])));
+    let said = cluster.submit(&change("r2", 3, &[route("10.1.2.0/23", &["p"])]));
+    assert!(said.exits(3).stdout.contains("fails only without that"));
+}
+
+#[test]
+fn so_is_a_change_for_a_links_own_addresses() {
+    let dir = import(&[("BROADCAST", "10.1.2.0/24 via 10.2.1.2 dev p"), (NO_CARRIER, "")]);
+    let deny = json!({"op": "set_filter", "id": "f", "priority": 9, "match": {"dst": "10.2.2.2"}, "action": "deny"});
+    let intent =
+        json!({"id": "apart", "must": "not_reach", "from": ["r1"], "match": {"dst": "10.2.2.2"}});
+    let lifting = change("r1", 3, &[json!({"op": "delete_filter", "id": "f"})]);
+    let one_end = change("r1", 1, &[deny]) + &change("r1", 2, &[set_q(true)]);
+    for opening in [one_end.clone(), one_end + &change("r2", 1, &[set_q(true)])] {
+        check_with_intent(&dir, &intent, &opening).exits(0);
+        let said = check_with_intent(&dir, &intent, &(opening + &lifting)).exits(3).stdout;
+        assert!(said.contains("brings back its route"), "{said}");
+    }
+}
+
+/// r2's end is reported as down behind a layer-2 switch, and r1's agent has yet to believe it.
+#[test]
+fn a_trace_is_in_doubt_at_a_choice_whose_links_ends_disagree() {
+    let spread = "10.1.2.0/24 proto bgp nexthop via 10.2.1.2 dev p nexthop via 10.2.2.2 dev q";
+    let cluster = loaded(&import(&[(UP, spread), (UP, "")]));
+    let trace = |dst| cluster.run("trace", &["--from", "r1", "--dst", dst], "");
+    let report = |switch, state| {
+        let dumped =
+            json!({"op": "set_premise", "id": "flush q", "port": "q", "state": state, "why": ""});
+        cluster.submit(&change(switch, 1, &[set_q(false), dumped]));
+    };
+    report("r2", "shut");
+    trace("10.1.2.9").exits(3);
+    trace("10.2.1.2").exits(0);
+    report("r1", "no_carrier");
+    trace("10.1.2.9").exits(0);
+}

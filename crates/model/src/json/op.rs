@@ -6,7 +6,9 @@ use super::field::{Field, Names, Object, Ports, Text, forbid, port_set};
 use super::list::List;
 use super::matching::{RawMatch, match_field};
 use crate::{Action, Filter, Hook, Interface, Name, Op, Prefix, Stage, Unmodelled, VrfId};
-use crate::{Claim, DaemonRoutes, DumpedPort, Family, Leads, Premise, Subject, limits};
+use crate::{
+    Claim, DaemonRoutes, DumpedPort, Family, Leads, Premise, Subject, VolatilePorts, limits,
+};
 use serde::Deserialize;
 use std::sync::Arc;
 
@@ -71,6 +73,9 @@ pub struct RawOp<'a> {
     carried_by: Field<Text<'a>>,
     daemon: Field<List<(Prefix, u8), { limits::ENTRIES }>>,
     subject_vrf: Field<Text<'a>>,
+    unshut: Field<bool>,
+    lose_addresses: Field<Ports<'a>>,
+    lose_next_hops: Field<Ports<'a>>,
 }
 
 impl RawOp<'_> {
@@ -154,6 +159,9 @@ impl RawOp<'_> {
             ("routing", self.routing.0.is_some()),
             ("carried_by", self.carried_by.0.is_some()),
             ("daemon", self.daemon.0.is_some()),
+            ("unshut", self.unshut.0.is_some()),
+            ("lose_addresses", self.lose_addresses.0.is_some()),
+            ("lose_next_hops", self.lose_next_hops.0.is_some()),
             ("subject_vrf", self.subject_vrf.0.is_some()),
         ];
         forbid(&left_over, &name.0).map(|()| op)
@@ -198,6 +206,16 @@ impl RawOp<'_> {
     fn claim(&mut self, id: &Name, network: &impl Names) -> Result<Claim, Malformed> {
         if self.lowered.0.take() == Some(true) {
             return Ok(Claim::Lowered);
+        }
+        if self.unshut.0.take() == Some(true) {
+            return Ok(Claim::Unshut);
+        }
+        if let Some(addresses) = self.lose_addresses.0.take() {
+            let next_hops = port_set(&self.lose_next_hops.require("lose_next_hops", "[]")?)?;
+            return Ok(Claim::Volatile(VolatilePorts {
+                addresses: port_set(&addresses)?,
+                next_hops,
+            }));
         }
         if self.priority.0.is_some() {
             return self.filter(id.clone(), network).map(Claim::Filter);

@@ -207,6 +207,11 @@ fn filter<M: SerializeMap>(
 fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Result<(), M::Error> {
     match claim {
         Claim::Lowered => map.serialize_entry("lowered", &true),
+        Claim::Unshut => map.serialize_entry("unshut", &true),
+        Claim::Volatile(ports) => {
+            map.serialize_entry("lose_addresses", &ports.addresses)?;
+            map.serialize_entry("lose_next_hops", &ports.next_hops)
+        }
         Claim::Filter(own) => filter(map, network, own),
         Claim::Multipath { port, up, within } => {
             map.serialize_entry("port", port)?;

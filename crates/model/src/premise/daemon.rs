@@ -35,6 +35,12 @@ impl Premises {
         })
     }
 
+    /// Whether the router has a daemon, and an agent that hasn't listed its routes.
+    pub fn has_an_unlisted_daemon(&self) -> bool {
+        self.of_daemon.is_empty()
+            && self.dumped_ports().next().is_some_and(|it| it.routing == Routing::Daemon)
+    }
+
     /// Says, of a route's key and ports, whether it stays away once a shut of this port has flushed it.
     pub fn static_routes(&self, port: &str) -> Option<impl Fn((VrfId, Prefix), &PortSet) -> bool> {
         let is_linux = match self.dumped(port)?.routing {

@@ -97,15 +97,20 @@ impl Premises {
         self.dumped_ports().any(|it| it.routing != Routing::Flows)
     }
 
-    /// A router's interfaces that were dumped as down, and have been opened by hand since.
-    pub fn opened<'a>(
-        &self,
-        down: &BTreeSet<Name>,
-        all: &'a [Interface],
-    ) -> impl Iterator<Item = &'a Interface> {
-        let was_down = |it: &&DumpedPort| it.state != PortState::Up && it.routing != Routing::Flows;
-        let opened = self.dumped_ports().filter(was_down).filter(|it| !down.contains(&it.port));
-        opened.filter_map(|own| all.iter().find(|it| it.name == own.port))
+    /// Whether the tables may lack the routes for a router's port's subnets while it is up.
+    pub fn may_lack_subnets(&self, port: &str) -> bool {
+        self.dumped(port).is_some_and(|it| self.may_lack_subnets_of(it))
+    }
+
+    fn may_lack_subnets_of(&self, own: &DumpedPort) -> bool {
+        own.routing != Routing::Flows
+            && (own.state != PortState::Up || self.has_been_shut(&own.port))
+    }
+
+    /// Those of such ports that have been opened by hand.
+    pub fn opened<'a>(&'a self, down: &'a BTreeSet<Name>) -> impl Iterator<Item = &'a Name> {
+        let lacking = self.dumped_ports().filter(|it| self.may_lack_subnets_of(it));
+        lacking.map(|it| &it.port).filter(|it| !down.contains(*it))
     }
 
     /// The rules, for traces alone, for the IPv6 addresses of the Linux ports that have been shut by hand.
@@ -157,19 +162,24 @@ impl Premises {
 }
 
 impl Interface {
+    /// Its addresses' subnets, but for the link-local ones.
+    pub(super) fn routed_subnets(
+        &self,
+        network: &Network,
+    ) -> impl Iterator<Item = (VrfId, Prefix)> {
+        let is_routed = |ip| !matches!(ip, IpAddr::V6(it) if it.is_unicast_link_local());
+        let vrf = network.vrf_id(&self.vrf);
+        let routed = self.addresses.iter().filter(move |it| is_routed(it.ip));
+        routed.filter_map(move |it| Some((vrf?, it.subnet())))
+    }
+
     /// The routes that its addresses bring while it is up.
     pub fn connected_routes(&self, network: &Network) -> impl Iterator<Item = (VrfId, Prefix)> {
-        let is_routed = |ip| !matches!(ip, IpAddr::V6(it) if it.is_unicast_link_local());
-        let subnets =
-            self.addresses.iter().filter(move |it| is_routed(it.ip)).map(|it| it.subnet());
-        let vrf = network.vrf_id(&self.vrf);
-        subnets
-            .filter(|it| it.length() < it.family().width())
-            .filter_map(move |it| Some((vrf?, it)))
+        self.routed_subnets(network).filter(|it| it.1.length() < it.1.family().width())
     }
 
     /// The rules for those that the tables lack since it was [opened](Premises::opened). They are for
-    /// traces alone, or each opening would be `unknown`: a proposal is judged with the routes as well.
+    /// traces alone, or each opening would be `unknown`: a step is judged with the routes as well.
     pub fn missing_routes(
         &self,
         network: &Network,
@@ -236,13 +246,21 @@ impl Premises {
         at @ (_, switch): (&Network, SwitchId),
         of: impl Fn(SwitchId) -> Ports<'a>,
     ) -> Vec<Name> {
+        of(switch).0.iter().filter(|it| Self::is_disputed(at, it, &of)).cloned().collect()
+    }
+
+    /// Whether it is one of those.
+    pub fn is_disputed<'a>(
+        at @ (_, switch): (&Network, SwitchId),
+        port: &str,
+        of: impl Fn(SwitchId) -> Ports<'a>,
+    ) -> bool {
         let (down, premises) = of(switch);
-        let is_disputed = |port: &&Name| {
-            far_end(at, port).is_some_and(|(peer, far)| {
+        down.contains(port)
+            && far_end(at, port).is_some_and(|(peer, far)| {
                 let (far_down, far_premises) = of(peer);
                 !far_down.contains(far) && far_premises.dumped_state(far) == Some(PortState::Up)
-            }) && premises.was_dumped_down(port)
-        };
-        down.iter().filter(is_disputed).cloned().collect()
+            })
+            && premises.was_dumped_down(port)
     }
 }

@@ -6,6 +6,7 @@ mod exits;
 mod filters;
 mod leaving;
 mod multipath;
+mod reopening;
 mod routes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ pub(crate) use self::filters::restate_lowered;
 pub use self::filters::{claim_filters, keep_used_ids};
 pub(super) use self::leaving::Leaving;
 pub(super) use self::multipath::of_multipath;
+pub(crate) use self::reopening::claim_unshut_ports;
 use self::routes::{AtStake, each_table};
 use super::fib::Fibs;
 use super::{Surroundings, arp};

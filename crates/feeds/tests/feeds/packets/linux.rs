@@ -248,6 +248,13 @@ impl Lab {
         self.routers.iter().zip(ROUTERS).flat_map(|(it, name)| dump(it, name, as_text)).collect()
     }
 
+    pub fn dump_ipv6_settings(&self) -> impl Iterator<Item = (String, String)> {
+        let all = self.routers.iter().zip(ROUTERS);
+        all.map(|(it, name)| {
+            (format!("{name}/sysctl6.txt"), it.sh("sysctl net.ipv6.conf 2>/dev/null"))
+        })
+    }
+
     /// Waits until both ends have seen that a link is up, or that it isn't.
     pub fn await_link(&self, link: &str, is_up: bool) {
         let (test, shown) =

@@ -194,6 +194,7 @@ fn try_seed(seed: u64, tally: &mut Tally, counts: &mut BTreeMap<&str, usize>) {
     let draw = &mut Draw::new(seed);
     let mut routers = configured(draw);
     let mut files = routers.lab.dump(seed % 2 == 1);
+    files.extend(routers.lab.dump_ipv6_settings());
     let cabling = r#"{"links": [["r1", "l0", "r2", "l0"], ["r1", "l1", "r2", "l1"]]}"#;
     files.push(("cabling.json".into(), cabling.into()));
     let mut model = Model::of_folder(Format::Linux, folder(&files).path()).unwrap();
@@ -209,7 +210,7 @@ fn try_seed(seed: u64, tally: &mut Tally, counts: &mut BTreeMap<&str, usize>) {
         let is_an_undo = undo_of_last.is_some();
         let step = undo_of_last.unwrap_or_else(|| any_step(draw, &model, &routers));
         if !routers.can_install(&step)
-            || !is_an_undo && engine.doubt_by_hand(&step, &Blind::default()).is_some()
+            || !is_an_undo && engine.doubt_by_hand(&step, [], &Blind::default()).is_some()
         {
             *counts.entry("turned down").or_default() += 1;
             continue;

@@ -13,11 +13,13 @@ pub struct ByHand {
     network: Arc<Network>,
     imports: EarlierImports,
     roles: PortRoles,
+    earlier: Vec<Step>,
 }
 
 impl ByHand {
     pub fn new(checker: &'static mut dyn Checker, network: Arc<Network>) -> Self {
-        Self { checker, network, imports: EarlierImports::default(), roles: PortRoles::default() }
+        let (imports, roles, earlier) = Default::default();
+        Self { checker, network, imports, roles, earlier }
     }
 
     fn edit(&mut self, step: &Step) {
@@ -59,7 +61,7 @@ impl Checker for ByHand {
             self.imports.doubt(it).map(String::from).or_else(misjudged)
         });
         self.learn(step.ops());
-        let doubt = self.checker.doubt_by_hand(step);
+        let doubt = self.checker.doubt_by_hand(step, &mut self.earlier);
         let mut judgement = self.checker.judge(step);
         judgement.merge(doubt);
         if detail.is_none() {

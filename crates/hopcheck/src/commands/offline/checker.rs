@@ -33,8 +33,8 @@ pub trait Checker {
     fn audit(&mut self) -> Audit;
     fn unmodelled_switches(&self) -> usize;
 
-    /// As [`Engine::doubt_by_hand`]. The from-scratch checker allows for nothing unmodelled.
-    fn doubt_by_hand(&mut self, _: &Step) -> Judgement {
+    /// As [`Engine::doubt_by_hand`], and adds the step to the earlier ones if it counts. The from-scratch checker allows for nothing unmodelled.
+    fn doubt_by_hand(&mut self, _: &Step, _earlier: &mut Vec<Step>) -> Judgement {
         Judgement::default()
     }
 
@@ -63,8 +63,10 @@ impl Checker for Engine {
         Engine::judge(self, step)
     }
 
-    fn doubt_by_hand(&mut self, step: &Step) -> Judgement {
-        Engine::doubt_by_hand(self, step, &Blind::default()).unwrap_or_default().0
+    fn doubt_by_hand(&mut self, step: &Step, earlier: &mut Vec<Step>) -> Judgement {
+        let doubt = Engine::doubt_by_hand(self, step, &*earlier, &Blind::default());
+        earlier.extend(self.writes_static_multipath(step).then(|| step.clone()));
+        doubt.unwrap_or_default().0
     }
 
     fn audit(&mut self) -> Audit {

@@ -21,6 +21,7 @@ mod probed;
 mod proposals;
 mod random;
 mod readings;
+mod reopenings;
 mod restarts;
 mod restores;
 mod unseen;

@@ -539,3 +539,35 @@ fn an_opening_is_judged_with_the_far_end_that_only_lacks_a_carrier() {
     }
     until_far_end(false);
 }
+
+#[needs("root", "nft", "ping")]
+#[test]
+fn nor_does_a_dry_run_or_a_plan_beside_a_daemon_while_the_route_is_only_proposed() {
+    let mut pair = Pair::imported("ip route add 10.9.0.0/24 via 10.1.1.10 proto bgp");
+    pair.sh(
+        "r2",
+        "ip route replace 10.1.1.0/24 via 10.2.1.1; ip route replace fd01:1::/64 via fd02:1::1",
+    );
+    pair.start_agent(SELDOM);
+    let spread =
+        json!({"switch": "r1", "ops": [crate::harness::route("10.1.2.0/24", &["up1", "up2"])]});
+    let lost = ["10.2.2.0/24", "fd02:2::/64"]
+        .map(|it| json!({"kind": "black_hole", "match": {"dst": it}}));
+    let shut = json!({"switch": "r2", "ops": [{"op": "set_port", "port": "up2", "up": false}], "expect": lost});
+    let dry_run = |lines: &str| pair.cluster.run("submit", &["--dry-run", "-"], lines);
+    let plan = |lines: &str| pair.cluster.run("plan", &["-"], lines);
+    let until_passed = |line: &serde_json::Value| {
+        eventually("it passes alone", || (dry_run(&line.to_string()).code == 0).then_some(()))
+    };
+    [&spread, &shut].into_iter().for_each(until_passed);
+    for both in [format!("{spread}\n{shut}"), format!("{shut}\n{spread}")] {
+        assert!(dry_run(&both).exits(3).stdout.contains("a route by hand is static"));
+        assert_ne!(plan(&both).code, 0);
+    }
+
+    pair.cluster.run("submit", &["--if-safe", "-"], &spread.to_string()).exits(0);
+    assert_eq!(dry_run(&shut.to_string()).exits(3).json()[0]["reason"], "pending");
+    plan(&shut.to_string()).exits(3);
+    pair.batch("route replace 10.1.2.0/24 proto bgp nexthop via 10.2.1.2 nexthop via 10.2.2.2");
+    until_passed(&shut);
+}

@@ -133,8 +133,9 @@ pub fn operations(lines: &str, with_local: bool) -> BTreeSet<String> {
         let ops = ops.filter(|it| with_local || it["op"] != "set_local");
         // Only an agent says that of a router with no rules.
         let ops = ops.filter(|it| it["lowered"] != true);
-        // Only an import lists a daemon's routes.
-        let ops = ops.filter(|it| it.get("daemon").is_none());
+        // Only an import lists a daemon's routes, and remembers shuts.
+        let imported = ["daemon", "unshut", "lose_addresses"];
+        let ops = ops.filter(|it| imported.iter().all(|key| it.get(key).is_none()));
         Vec::from_iter(ops.map(|op| format!("{} {op}", change["switch"])))
     };
     lines.lines().flat_map(of_line).collect()
