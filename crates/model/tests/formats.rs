@@ -93,7 +93,7 @@ fn with_op(op: &str) -> String {
 #[test]
 fn a_change_survives_json_and_binary() {
     let change = parse(CHANGE);
-    assert_eq!(change.ops.len(), 30);
+    assert_eq!(change.ops.len(), 32);
     assert_eq!(parse(&Json(&network(), &change).to_string()), change);
     let step = Step::from(change);
     assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&step).unwrap()), Ok(step));

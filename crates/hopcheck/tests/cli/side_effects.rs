@@ -375,7 +375,7 @@ fn a_change_that_is_not_gated_is_judged_with_the_subnets_of_an_opened_port() {
 
         let cluster = loaded(&dir);
         cluster.submit(&opening);
-        cluster.run("intents", &["set", "-"], &intent.to_string());
+        cluster.run("intents", &["-"], &intent.to_string());
         let said = cluster.submit(&lifting.to_string()).exits(3).stdout;
         assert!(said.contains("brings back its route for 10.2.2.0/24"), "{said}");
         cluster.submit(&change("r1", 5, &[route("10.7.0.0/24", &["lan"])])).exits(0);
@@ -384,7 +384,7 @@ fn a_change_that_is_not_gated_is_judged_with_the_subnets_of_an_opened_port() {
 
 #[test]
 fn and_raises_no_alarm_that_only_their_lack_would() {
-    let dir = import(&[(UP, "10.1.2.0/24 via 10.2.1.2 dev p"), (UP, "")]);
+    let dir = import(&[(UP, "10.1.2.0/24 via 10.2.1.2 dev p\n10.1.3.0/24 dev lan"), (UP, "")]);
     let cluster = loaded(&dir);
     let set_lan = |up| json!({"op": "set_port", "port": "lan", "up": up});
     let shut = [set_lan(false), json!({"op": "delete_route", "dst": "10.1.2.0/24"})];
@@ -397,8 +397,7 @@ fn and_raises_no_alarm_that_only_their_lack_would() {
 fn so_is_a_change_for_a_links_own_addresses() {
     let dir = import(&[("BROADCAST", "10.1.2.0/24 via 10.2.1.2 dev p"), (NO_CARRIER, "")]);
     let deny = json!({"op": "set_filter", "id": "f", "priority": 9, "match": {"dst": "10.2.2.2"}, "action": "deny"});
-    let intent =
-        json!({"id": "apart", "must": "not_reach", "from": ["r1"], "match": {"dst": "10.2.2.2"}});
+    let intent = json!({"id": "apart", "must": "not_reach", "from": [{"switch": "r1"}], "match": {"dst": "10.2.2.2"}});
     let lifting = change("r1", 3, &[json!({"op": "delete_filter", "id": "f"})]);
     let one_end = change("r1", 1, &[deny]) + &change("r1", 2, &[set_q(true)]);
     for opening in [one_end.clone(), one_end + &change("r2", 1, &[set_q(true)])] {

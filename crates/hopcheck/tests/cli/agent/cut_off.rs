@@ -27,7 +27,10 @@ fn a_multipath_route_is_unmodelled_while_a_far_port_is_down_behind_a_switch() {
     until(&pair, H2, both_ways);
     pair.sh("r2", "ip link set up3 down");
     until(&pair, H2, "unmodelled");
-    assert!(pair.shown().contains("is on a port that is down"));
+    eventually("r1 says so too", || {
+        pair.shown().contains("is on a port that is down").then_some(())
+    });
+    assert_eq!(pair.traced(H2), "unmodelled");
     until(&pair, "10.9.0.1", "no_live_port");
     pair.sh("r2", "ip link set up3 up");
     until(&pair, H2, both_ways);

@@ -15,7 +15,7 @@ const DUMPS: &str = r#"
 ip -j -4 route show table all > route4.json; ip -j -6 route show table all > route6.json
 ip -j -d addr > addr.json; ip -j -4 rule > rule4.json; ip -j -6 rule > rule6.json
 ip -j netconf > netconf.json; nft -j list ruleset > nft.json; ip -j neigh show nud all > neigh.json
-(cd /proc/sys; grep -H . net/ipv6/conf/*/disable_ipv6) | tr / . | sed 's/:/ = /' > sysctl6.txt
+(cd /proc/sys; grep -H . net/ipv6/conf/*/disable_ipv6 net/ipv6/conf/*/keep_addr_on_down) | tr / . | sed 's/:/ = /' > sysctl6.txt
 nft --debug=netlink list ruleset > nftables-bytecode.txt
 iptables-nft-save > iptables.txt; ip6tables-nft-save > ip6tables.txt
 iptables-legacy-save > iptables-legacy.txt; ip6tables-legacy-save > ip6tables-legacy.txt
