@@ -40,6 +40,33 @@ An import lists the daemon's prefixes for each set of ports, joined as in a pref
 A daemon or a next-hop object withdraws routes when the carrier goes, so at such a far end all but the port's subnets count as flushed. The inverse of a shut sets the port's static routes again, so whoever installs it as written has the tables that are recorded.
 A port that was dumped with no carrier looks the same once it is shut, so its shut must delete its static routes.
 
+## Reopenings
+
+Linux drops a shut port's IPv6 addresses, and the next-hop objects at both ends of its link. After the opening the tables were as dumped, so traces said `delivered` while real pings failed. No rule that reads only those tables can tell.
+
+| option | why not |
+|---|---|
+| Have the opening set each address's route, as for static routes | An opening that isn't gated leaves no mark, and neither does the far end's |
+| Have the leader add an operation to the shut | A retry is compared by its `ops`, and `check` has no leader |
+| Refuse an opening that doesn't say | A report states a fact |
+| Doubt every dual-stack port that is written | A port that is set up again and again looks like one that was shut |
+
+So an import gives each port an `unshut` premise, and setting the port down deletes it. That deletion depends on no state, so the ledger can still write without reading. The price is one more premise for each imported port, and the only operation but `clear` that writes two keys.
+The rewind had two shortcuts that rest on one key for each operation: it dropped a shut that a later opening overwrote, and an undo's premise that no step named. Both now allow for it.
+Static routes keep their older rule, since a route that is set again leaves the same tables as one that isn't. So an opening that isn't gated, and doesn't delete them, is still taken at its word.
+
+**Subnets.** We looked for the same rule here, and it doesn't fit. A port's subnets surely come back, so an unmodelled rule would make every opening `unknown`, and each agent's report of one. Routes that the engine derives by itself would be exact, but the rewind and the sweeps reason from a step's operations.
+So the second judgement moved from the gate's path into the engine's own, `engine/src/subnets.rs`. It looks only at the missing subnets, unless a rewrite leads into them, and costs nothing while none is missing. It works both ways: an alarm that only the lack of the route raises is `unknown` too.
+Links had been left out, and their subnets become wanted with the opening, which is a black hole at every switch with no route to them. The second judgement of an opening expects those.
+The from-scratch checker holds the same premises, and by design gives no `unknown`, so it has no second judgement.
+
+## Where an agent has yet to speak
+
+An agent lists no daemon's routes, so a multipath route that is only proposed looked like the daemon's. A list in the engine of the routes by hand would be wrong after each take-back, and missing in a rebuilt replica.
+Dry runs, plans and `check` know their own earlier steps, and now pass them in. For a route that is recorded and not yet installed, they wait as the gate does.
+
+A trace now doubts a choice of ports while a link's ends disagree, as a proposal does. A shorter wait in the agent would only have narrowed the gap.
+
 ## The test
 
 `feeds/tests/feeds/packets/sequences.rs` installs random routes, shuts, openings and undos on two real kernels, plays their daemon, and holds real packets against each firm trace.

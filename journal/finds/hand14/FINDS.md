@@ -12,7 +12,7 @@ The author had listed the first two and the last by reading. All five are in 0.8
 | Import with a rack's port shut, and open it. A ping works, and its trace says `loop` or `no_route` | The subnet's route was supposed for the opening alone | Mended for traces, which are `unknown`, and for later proposals and `check` on an edge port's subnets. See below |
 | Shut a port and delete its subnet's route, as a default route demands. Then open it alone: `safe`, and the tables lack the route | Nothing shows that the route went with a shut | Mended at the gate and in `check`: the opening must set or delete it |
 | Shut a Linux port by hand, and trace to its IPv6 address: `delivered`. A ping fails, even with `keep_addr_on_down` | The address's route has no port | Mended: `unknown` |
-| Shut and reopen a Linux port with no agent. Its IPv6 addresses are gone, and traces still cross it | The tables are as they were dumped | Open: `reopened-port-lacks-ipv6-addresses.py` |
+| Shut and reopen a Linux port with no agent. Its IPv6 addresses are gone, and traces still cross it | The tables are as they were dumped | Mended later: see [changes by hand](../../changes-by-hand.md#reopenings) |
 
 A missing subnet is no unmodelled rule in the engine. A step that brings such a rule is `unknown`, so every opening would be, with an agent too.
 So a change that isn't gated is still judged without the route, and so is any change for a link's own addresses.
