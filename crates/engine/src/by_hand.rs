@@ -248,7 +248,7 @@ impl Plane {
         let by_hand = step.changes.iter().filter(|change| {
             change.time_us.is_none()
                 && self.outdated.premises(change.switch).has_an_unlisted_daemon()
-                && !change.ops.iter().any(|it| *it == Op::Clear)
+                && !change.ops.contains(&Op::Clear)
         });
         by_hand.flat_map(|change| {
             change.ops.iter().filter_map(|op| {

@@ -5,6 +5,7 @@
 
 use hopcheck_model::{Action, Expect, Judgement, KeyRange, Kind, Match, Op, PortSet, PortState};
 use hopcheck_model::{Family, Prefix, Reason, Routing, Scope, Step, SwitchId, TO, VrfId, Written};
+use hopcheck_model::{Key, Target, Violation};
 
 use crate::by_hand::{End, Supposition, add, doubt, writes};
 use crate::store::{Dest, Plane};
@@ -14,16 +15,18 @@ use crate::{Blind, Engine};
 pub(crate) struct Difference {
     further: Judgement,
     pub met: Option<SwitchId>,
-    /// The destinations for which only their lack raises an alarm.
-    excused: Scope,
+    /// The destinations for which a finding counts only if there is one like it with the routes.
+    scope: Scope,
 }
 
 impl Difference {
     /// Takes the step's judgement on the tables as they are.
     pub fn qualify(self, mut judgement: Judgement, step: &Step, plane: &Plane) -> Judgement {
-        let header = |it: &hopcheck_model::Violation| it.header.resolve(plane.network());
-        let excused = judgement.violations.extract_if(.., |it| {
-            header(it).is_some_and(|it| self.excused.holds(hopcheck_model::Key::of(&it)))
+        let header = |it: &Violation| it.header.resolve(plane.network());
+        let excused = judgement.violations.extract_if(.., |own| {
+            header(own).is_some_and(|it| self.scope.holds(Key::of(&it)))
+                && self.further.doubt.is_some()
+                && !self.further.suspected.iter().any(|it| it.topic() == own.topic())
         });
         let excused = Vec::from_iter(excused);
         if !excused.is_empty() {
@@ -50,15 +53,14 @@ impl Engine {
         let reasons = supposed.reasons.join(", ");
         let further = self.doubt_if(supposed, step, blind, Some(&scope));
         let (mut further, met) = further.unwrap_or_default();
-        let mut excused = Scope::default();
         if further.doubt.is_none()
             && self.try_step(step, &Blind::default(), Some(&scope)).0.unexpected
         {
             let detail =
                 format!("{reasons}, and this fails only without that; set the port's routes");
-            (further, excused) = (doubt(Reason::Unmodelled, detail), scope);
+            further = doubt(Reason::Unmodelled, detail);
         }
-        (further.doubt.is_some() || met.is_some()).then_some(Difference { further, met, excused })
+        (further.doubt.is_some() || met.is_some()).then_some(Difference { further, met, scope })
     }
 }
 
@@ -108,7 +110,7 @@ impl Plane {
                 .push(format!("{} brings back its route for {dst}", self.name_of(&end)));
         }
         let subnets = Scope::from_iter(ranges);
-        let is_a_target = |it: hopcheck_model::Target| {
+        let is_a_target = |it: Target| {
             it.vrfs(self.network().vrf_slots()).any(|vrf| subnets.touches(vrf, it.dst))
         };
         let mut targets =

@@ -543,13 +543,13 @@ fn an_opening_is_judged_with_the_far_end_that_only_lacks_a_carrier() {
 #[needs("root", "nft", "ping")]
 #[test]
 fn nor_does_a_dry_run_or_a_plan_beside_a_daemon_while_the_route_is_only_proposed() {
-    let nodes = Pair::wire();
-    nodes.sh("r1", "ip route add 10.9.0.0/24 via 10.1.1.10 proto bgp");
-    nodes.sh(
+    let mut pair = Pair::imported("ip route add 10.9.0.0/24 via 10.1.1.10 proto bgp");
+    pair.sh(
         "r2",
         "ip route replace 10.1.1.0/24 via 10.2.1.1; ip route replace fd01:1::/64 via fd02:1::1",
     );
-    let mut pair = Pair::of(nodes);
+    let agent = pair.agent("r2", &pair.cluster);
+    pair.spawn("r2", "agent", agent);
     pair.start_agent(SELDOM);
     let spread =
         json!({"switch": "r1", "ops": [crate::harness::route("10.1.2.0/24", &["up1", "up2"])]});
