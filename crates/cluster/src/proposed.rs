@@ -65,8 +65,8 @@ impl<'a> Proposed<'a> {
             Some(Written::Port(_) | Written::Local(_) | Written::Interfaces)
         );
         let is_implied = |it: &(_, Op)| it.0 == switch && it.1.written() == op.written();
-        !self.written.contains(&(switch, op.written()))
-            && !(op.writes_an_implied_key() && self.implied.iter().any(is_implied))
-            && (outlasts_a_clear || !self.written.contains(&(switch, None)))
+        let is_written = self.written.contains(&(switch, op.written()))
+            || op.writes_an_implied_key() && self.implied.iter().any(is_implied);
+        !is_written && (outlasts_a_clear || !self.written.contains(&(switch, None)))
     }
 }
