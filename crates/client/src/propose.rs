@@ -1,6 +1,8 @@
 //! Dry runs and atomic steps, which take a whole file at once.
 
 use std::mem::take;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -64,6 +66,7 @@ impl Client {
             key,
             deadline_ms: None,
             sending: rand::random(),
+            waited_us: 0,
         };
         let mut requests = vec![ProposeRequest { options: Some(options), ..Default::default() }];
         let mut bytes = 0;
@@ -84,9 +87,14 @@ impl Client {
         let has_resync = || !dry_run && lines.iter().any(|it| is_untimed_resync(&it.1));
         let log = log.or_else(|| has_resync().then(MeantLog::default));
         let (began, tries) = (Instant::now(), tokio::sync::Notify::new());
+        let has_tried = AtomicBool::new(false);
         let attempt = async |mut route: GatewayConnection| {
             tries.notify_waiters();
-            let requests = requests.clone();
+            let mut requests = requests.clone();
+            if has_tried.swap(true, Relaxed) {
+                requests[0].options.get_or_insert_default().waited_us =
+                    began.elapsed().as_micros() as u64;
+            }
             let stream = tokio_stream::iter(requests);
             let request = request_for(log.as_ref(), stream, &mut route.stub).await?;
             let mut responses = route.stub.propose(request).await?.into_inner();

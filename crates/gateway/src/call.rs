@@ -115,7 +115,12 @@ impl Call {
         let lines = self.lines(request.changes).await;
         let State { core, messages, .. } = &mut *self.worker.state.lock();
         *messages += 1;
-        core.handle_lines(self.id, lines, request.time_offset_us, self.worker.now_us());
+        core.handle_lines(
+            self.id,
+            lines,
+            (request.time_offset_us, request.waited_us),
+            self.worker.now_us(),
+        );
         let wish = request.progress.last().filter(|_| request.wants_beacon).cloned();
         core.handle_progress(self.id, request.progress).map_err(|Forbidden(switch)| {
             Status::permission_denied(format!("this credential may not report for `{switch}`"))

@@ -26,6 +26,7 @@ pub(crate) async fn answer(
         sending,
         ungated,
         will_confirm,
+        waited_us,
     } = options;
     let has_steps = !atomic && steps::begin(&changes);
     let mode = match (dry_run, atomic || has_steps) {
@@ -42,10 +43,11 @@ pub(crate) async fn answer(
     let (worker, settings) = (peer.worker.clone(), Settings { will_confirm, ..settings });
     let responses = if has_steps {
         let response = |it| Ok(Response { verdicts: vec![it], rest: SubmitResponse::default() });
-        let verdicts = stream::once(steps::verdicts(worker, settings, changes, 0));
+        let verdicts = stream::once(steps::verdicts(worker, settings, changes, (0, waited_us)));
         verdicts.map_ok(move |all| stream::iter(all).map(response)).try_flatten().boxed()
     } else {
-        let file = stream::iter([Ok(SubmitRequest { changes, ..SubmitRequest::default() })]);
+        let file =
+            stream::iter([Ok(SubmitRequest { changes, waited_us, ..SubmitRequest::default() })]);
         call::answer(worker, settings, file).boxed()
     };
     Ok(peer.upload.until_read(call::encode(responses)).boxed())

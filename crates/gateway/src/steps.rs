@@ -33,15 +33,16 @@ pub(crate) fn begin(changes: &[Change]) -> bool {
     changes.first().is_some_and(|it| step_of(&it.json).is_some())
 }
 
-/// A verdict for each line, in any order. `offset` lines of the submission have gone before.
+/// A verdict for each line, in any order. `offset` lines of the submission have gone before, and
+/// `waited_us` is as in a [`SubmitRequest`].
 pub(crate) async fn verdicts(
     worker: Arc<Worker>,
     settings: Settings,
     changes: Vec<Change>,
-    offset: u64,
+    (offset, waited_us): (u64, u64),
 ) -> Result<Vec<LineVerdict>, Status> {
     let (verdicts, (open, rests)) = (Withheld::default(), mpsc::channel(0));
-    let sending = send((&worker, &settings), changes, offset, &verdicts, open);
+    let sending = send((&worker, &settings), changes, (offset, waited_us), &verdicts, open);
     let reading =
         rests.map(Ok).try_for_each_concurrent(MOST_OPEN, |it| verdicts.gather(it)).boxed();
     verdicts.until(future::try_join(sending, reading).map_ok(drop), (&worker, &settings)).await
@@ -51,7 +52,7 @@ pub(crate) async fn verdicts(
 async fn send(
     (worker, settings): (&Arc<Worker>, &Settings),
     changes: Vec<Change>,
-    offset: u64,
+    (offset, waited_us): (u64, u64),
     verdicts: &Withheld,
     mut open: mpsc::Sender<BoxStream<'static, Result<Response, Status>>>,
 ) -> Result<(), Status> {
@@ -79,7 +80,7 @@ async fn send(
         let attempt = Attempt { line, ..settings.attempt };
         line += changes.len() as u64;
         let own = Settings { mode, attempt, acks: true, ..settings.clone() };
-        let request = SubmitRequest { changes, ..SubmitRequest::default() };
+        let request = SubmitRequest { changes, waited_us, ..SubmitRequest::default() };
         let mut responses = call::answer(worker.clone(), own, stream::iter([Ok(request)])).boxed();
         // The verdict of a step that is sent again may wait for the later one that has replaced it.
         let mut is_recorded = false;

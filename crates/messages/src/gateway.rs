@@ -42,7 +42,7 @@ pub enum ToLeader {
     /// A barrier by whose answer the gateway has heard of every edit that has been acknowledged.
     ConfirmNetwork(Ticket),
     /// Records these changes at one position, or refuses them all.
-    SubmitStep(#[serde(with = "super::sent")] Vec<((Ticket, Sending), Change)>),
+    SubmitStep(#[serde(with = "super::sent")] Vec<((Ticket, Sending), Change)>, crate::Transit),
     /// Each is answered once, in a [`ToGateway::Installs`].
     Installs(Vec<(Ticket, crate::InstallRequest)>),
 }

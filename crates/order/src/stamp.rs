@@ -42,7 +42,7 @@ pub enum Timing {
     /// The switch's own clock, which may be behind those of other sources. By the cluster's time, the
     /// step was installed between `at_us` and [`Stamp::as_of_us`], by when it had arrived.
     Doubted(TimeBase),
-    /// The arrival of a step that has no time, and was held behind a timed one while later ones took their positions.
+    /// The arrival of a step that has no time, and waited while later ones took their positions.
     Held,
     /// The switch's own clock, for a change that was installed at `at_us` or up to so much later. Sorting puts
     /// such a step first among those that it overlaps, which is only one of the possible orders.
@@ -117,6 +117,11 @@ impl Stamp {
 
     pub fn is_timed(&self) -> bool {
         !matches!(self.timing, Timing::Untimed | Timing::Gated | Timing::UntimedAfterGap)
+    }
+
+    /// Whether a switch's clock dates it. The cluster dates all others itself, so no two of those are close.
+    pub fn has_clock(&self) -> bool {
+        self.is_timed() && self.timing != Timing::Held
     }
 
     /// Whether the state that the step was installed in can be had again.

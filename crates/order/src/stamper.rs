@@ -105,6 +105,11 @@ impl Stamper {
         at_us < self.unrecalled_us
     }
 
+    /// The same for an untimed one. Within the clocks' error, it goes after them all instead.
+    pub fn untimed_awaits_recall(&self, came_us: u64) -> bool {
+        self.awaits_recall(came_us.saturating_add(self.settings.near_us()))
+    }
+
     pub fn unrecalled_us(&self) -> Option<u64> {
         (self.unrecalled_us > 0).then_some(self.unrecalled_us)
     }
@@ -206,6 +211,8 @@ impl Stamper {
         sources: &Sources,
     ) -> Option<Stamp> {
         self.begin_step(sources)?;
+        let came_us =
+            came_us.max(self.unrecalled_us.min(came_us.saturating_add(self.settings.near_us())));
         let own = changes.iter().map(|it| (it.switch, it.seq));
         // A report may have come after it, though its span begins earlier.
         let passed_us = self.frontier_us.max(self.spans_end_us.min(now_us));
@@ -220,7 +227,9 @@ impl Stamper {
         let behind_us = self.frontier_us - at_us;
         let timing = match behind_us {
             0 if at_us >= passed_us => Timing::Untimed,
-            _ if behind_us > self.settings.rewind_us => Timing::BeforeHistory,
+            _ if now_us.max(self.frontier_us) - at_us > self.settings.rewind_us => {
+                Timing::BeforeHistory
+            }
             _ => Timing::Held,
         };
         Some(Stamp { at_us, behind_us, timing, unchecked: false })

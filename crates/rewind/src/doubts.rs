@@ -13,6 +13,7 @@
 //! times. But to the witness, the cut also shows any earlier time, back to the report's own, after
 //! which none of them touches it.
 
+use foldhash::HashSet;
 use hopcheck_engine::Doubt;
 use hopcheck_model::{Change, Edit, Kind, Network, Op, Step, Violation};
 use hopcheck_order::Timing;
@@ -20,7 +21,7 @@ use hopcheck_order::review::Review;
 
 use crate::history::Past;
 use crate::replay::Order;
-use crate::{lagging, reach, spans};
+use crate::{held, lagging, reach, spans};
 
 #[derive(Default)]
 pub(crate) struct Doubts {
@@ -92,6 +93,9 @@ impl Doubts {
         {
             let list = match on_time {
                 Some(own) if surely_follows(past, own, near_us) => &mut doubts.following,
+                None if own.is_some_and(|own| !is_timed(&own) && held::follows(past, own)) => {
+                    continue;
+                }
                 _ if past.stamp.at_us + near_us < time_us => &mut doubts.stale,
                 _ => &mut doubts.unordered,
             };
@@ -128,6 +132,7 @@ impl Doubts {
         if order == Order::Positions && own.is_some_and(|own| time_us < own.stamp.as_of_us()) {
             for past in &steps[..done] {
                 let list = match past.stamp.is_timed() {
+                    _ if own.is_some_and(|own| held::follows(own, past)) => continue,
                     false if past.stamp.as_of_us() + near_us > time_us => {
                         doubts.note_globals(&past.step);
                         &mut doubts.stale
@@ -138,6 +143,13 @@ impl Doubts {
                 };
                 list.extend(touched_by(past));
             }
+        }
+        // A batch of held steps may have thousands for one prefix.
+        for list in
+            [&mut doubts.stale, &mut doubts.unordered, &mut doubts.following, &mut doubts.preceding]
+        {
+            let mut seen = HashSet::default();
+            list.retain(|it| seen.insert((it.switch, it.headers, it.ports)));
         }
         doubts
     }
@@ -221,7 +233,7 @@ pub(crate) fn overtakers<'a>(
                 && reach::overlap(&earlier.reach, &later.reach)
         })
     };
-    let later = later.filter(is_close).filter(|it| !follows(&it.step, &untimed.step));
+    let later = later.filter(is_close).filter(|it| !surely_follows(it, untimed, review.near_us));
     later.filter(may_be_swapped).collect()
 }
 
@@ -231,6 +243,7 @@ pub(crate) fn surely_follows(later: &Past, earlier: &Past, near_us: u64) -> bool
     // A clock that is further behind the stamp than this is wrong.
     let clock_us = clock_us.filter(|it: &u64| it + near_us >= earlier.stamp.at_us);
     follows(&later.step, &earlier.step)
+        || held::follows(later, earlier)
         || [later, earlier]
             .iter()
             .all(|it| matches!(it.stamp.timing, Timing::Reported | Timing::AfterGap))

@@ -6,7 +6,7 @@
 //! | module | job |
 //! |---|---|
 //! | `history`, `backfill`, `deque`, `reach`, `rewrites`, `premises` | the recent steps, and the headers that each may alter |
-//! | `plan`, `inert`, `leads`, `spans` | which steps to judge again, for which headers and on which cuts |
+//! | `plan`, `inert`, `leads`, `spans`, `held` | which steps to judge again, for which headers and on which cuts |
 //! | `rewind`, `piece`, `budget` | carry such plans out,  within bounds |
 //! | `gather`, `replay`, `window`, `net` | take steps back and do them again, in one order or in several |
 //! | `audit` | what stands where the past can't be judged |
@@ -19,6 +19,7 @@ mod budget;
 mod deque;
 mod doubts;
 mod gather;
+mod held;
 mod history;
 mod inert;
 mod lagging;
@@ -122,6 +123,8 @@ impl History {
             is_accused,
             engine,
         );
+        let dated = self.dated_scope(&replay.steps, (&scope, &rewritten), review, engine);
+        held::undate_outside(&mut replay.steps, &dated);
         let mut found = Vec::new();
         while let Some(index) = replay.upcoming() {
             match accused.get(&replay.steps[index].position) {

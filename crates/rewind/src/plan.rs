@@ -6,12 +6,15 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::HashSet;
 use hopcheck_engine::Spread;
 use hopcheck_model::{Match, Network, Position, Scope, Violation};
+use hopcheck_order::Timing;
 use hopcheck_order::review::Review;
 
 use crate::budget::Budget;
 use crate::doubts::{follows, overtakers};
+use crate::held;
 use crate::history::Past;
 use crate::inert::{Mix, Stretch};
 use crate::lagging::Lagging;
@@ -20,6 +23,9 @@ use crate::spans::{self, Extent, Spans};
 
 /// A cell in which a step isn't inert for more prefixes than this is planned as a whole.
 const MOST_PARTS: usize = 16;
+/// So many late steps for the same headers are a batch, if they are at least one in `BATCH_SHARE` of their stretch.
+const SMALLEST_BATCH: usize = 256;
+const BATCH_SHARE: usize = 4;
 
 /// What is still to be done for one step.
 #[derive(Default)]
@@ -80,6 +86,12 @@ pub(crate) struct Planner<'a, 'm> {
     pub budget: &'m Budget,
     pub lagging: Lagging<'a>,
     pub spans: Spans<'a>,
+    /// Where the dates of [held](crate::held) steps count.
+    pub dated: Scope,
+    /// The late steps in question.
+    pub late: HashSet<Position>,
+    /// Those that have been asked about for a prefix as part of a [batch](Self::ask_batch).
+    pub batched: HashSet<(Position, Part)>,
 }
 
 impl<'a> Planner<'a, '_> {
@@ -88,8 +100,11 @@ impl<'a> Planner<'a, '_> {
         if let Some(only) = only {
             parts = parts.into_iter().flat_map(|part| reach::parts_within(only, part)).collect();
         }
+        let may_be_undated = own.stamp.timing == Timing::Held && ground != Ground::Suspected;
+        let is_undated = |it: &mut Part| may_be_undated && !self.dated.touches(it.0, it.1);
+        let undated = Vec::from_iter(parts.extract_if(.., is_undated));
         // The step may have come before an untimed one that is stamped earlier.
-        if own.stamp.is_timed() {
+        if own.stamp.has_clock() {
             let from_us = own.stamp.at_us.saturating_sub(self.review.near_us);
             for untimed in self.mix.untimed_between(from_us, own.stamp.at_us).to_vec() {
                 let shared = parts.iter().flat_map(|&it| reach::parts_within(&untimed.reach, it));
@@ -108,7 +123,8 @@ impl<'a> Planner<'a, '_> {
         }
         let parts = parts.into_iter();
         if ground == Ground::Late {
-            let stirred = parts.flat_map(|part| self.ask_late(own, part)).collect();
+            // A timed report may yet come for the undated parts, and nothing shows the step to be inert there.
+            let stirred = parts.flat_map(|part| self.ask_late(own, part)).chain(undated).collect();
             self.mix.stirred.insert(own.position, stirred);
         } else {
             parts.for_each(|part| self.add(own, ground, part));
@@ -117,24 +133,59 @@ impl<'a> Planner<'a, '_> {
 
     /// Returns the prefixes in which the step isn't inert.
     fn ask_late(&mut self, own: &'a Past, part: Part) -> Vec<Part> {
-        let at_us = own.stamp.at_us;
-        let from_us = at_us.saturating_sub(self.review.look_back_us());
-        let to_us = own.stamp.as_of_us() + self.review.look_ahead_us();
-        let stretch = self.mix.whole_stretch(own, part, from_us, to_us);
-        let stirred = self.mix.stirred_parts(own, &stretch);
-        // It may also decide how long the findings of a step just before it stood.
-        let ahead_us = self.review.look_ahead_us();
-        let is_unaware =
-            |past: &&Past| past.position < own.position && past.stamp.at_us + ahead_us >= at_us;
-        for &part in stirred.iter().filter(|_| stretch.steps.len() > 1) {
-            self.add(own, Ground::Late, part);
-            for past in self.mix.narrowed(&stretch, part).steps.into_iter().filter(is_unaware) {
-                for shared in reach::parts_within(&past.reach, part) {
-                    self.add(past, Ground::Overtaker, shared);
-                }
+        if self.batched.contains(&(own.position, part)) {
+            return vec![part];
+        }
+        let stretch = self.late_stretch(own, part, own.stamp.at_us, own.stamp.as_of_us());
+        if stretch.steps.len() >= SMALLEST_BATCH {
+            let is_alike = |it: &&Past| {
+                it.reach == own.reach
+                    && self.late.contains(&it.position)
+                    && !self.batched.contains(&(it.position, part))
+            };
+            let batch = Vec::from_iter(stretch.steps.iter().copied().filter(is_alike));
+            if batch.len() >= SMALLEST_BATCH.max(stretch.steps.len() / BATCH_SHARE) {
+                self.ask_batch(own, &batch, part);
+                return vec![part];
             }
         }
+        let stirred = self.mix.stirred_parts(own, &stretch);
+        for &part in stirred.iter().filter(|_| stretch.steps.len() > 1) {
+            self.add(own, Ground::Late, part);
+            let stretch = self.mix.narrowed(&stretch, part);
+            self.ask_overtakers(stretch, own.position, own.stamp.at_us);
+        }
         stirred
+    }
+
+    /// To find out which of these are inert would take their square, and longer than to judge them all.
+    fn ask_batch(&mut self, own: &'a Past, batch: &[&'a Past], part: Part) {
+        let (mut first_us, mut last_us, mut last) = (u64::MAX, 0, Position(0));
+        for &past in batch.iter().chain([&own]) {
+            self.batched.insert((past.position, part));
+            self.add(past, Ground::Late, part);
+            first_us = first_us.min(past.stamp.at_us);
+            (last_us, last) = (last_us.max(past.stamp.as_of_us()), last.max(past.position));
+        }
+        let stretch = self.late_stretch(own, part, first_us, last_us);
+        self.ask_overtakers(stretch, last, first_us);
+    }
+
+    fn late_stretch(&mut self, own: &Past, part: Part, at_us: u64, placed_us: u64) -> Stretch<'a> {
+        let from_us = at_us.saturating_sub(self.review.look_back_us());
+        self.mix.whole_stretch(own, part, from_us, placed_us + self.review.look_ahead_us())
+    }
+
+    /// A late step may also decide how long the findings of a step just before it stood.
+    fn ask_overtakers(&mut self, stretch: Stretch<'a>, late: Position, at_us: u64) {
+        let ahead_us = self.review.look_ahead_us();
+        let is_unaware =
+            |past: &&Past| past.position < late && past.stamp.at_us + ahead_us >= at_us;
+        for past in stretch.steps.into_iter().filter(is_unaware) {
+            for shared in reach::parts_within(&past.reach, stretch.part) {
+                self.add(past, Ground::Overtaker, shared);
+            }
+        }
     }
 
     fn add(&mut self, past: &Past, ground: Ground, part: Part) {
@@ -274,6 +325,7 @@ fn rivals<'a>(own: &Past, steps: &[&'a Past], review: &Review) -> Vec<&'a Past> 
             && !it.stamp.unchecked
             && it.position <= review.through
             && it.stamp.at_us.abs_diff(own.stamp.at_us) <= review.near_us
+            && !held::are_in_order(own, it)
             && !follows(&it.step, &own.step)
             && !follows(&own.step, &it.step);
         has_timed_one |= is_close && it.stamp.is_timed();

@@ -128,11 +128,16 @@ class Gateways:
         grace_s = len(body or b"") * _GRACE_A_BYTE_S
         log = meant.name if meant else None
         stays = (method != "GET" and path.startswith(_ALTERING)) or (meant and meant.is_the_first)
+        began, is_retry = time.monotonic(), False
         while True:
             try:
                 if not log and stays:
                     log = self._followed_log(until)
-                with self.open(method, path, body, until, grace_s, log, may_overrun) as response:
+                url = path
+                if is_retry and path.startswith("/v1/changes?"):
+                    # A change with no time counts as installed from when it was first sent.
+                    url += f"&waited_us={round((time.monotonic() - began) * 1e6)}"
+                with self.open(method, url, body, until, grace_s, log, may_overrun) as response:
                     if meant and not meant.name:
                         if not (name := response.getheader(_LINEAGE)):
                             raise HTTPException("the gateway has lost the log's leader")
@@ -144,6 +149,7 @@ class Gateways:
                 grace_s *= 2 if isinstance(error, _Outdone) else 1
                 if time.monotonic() >= until:
                     raise Unreachable(str(error)) from error
+                is_retry = True
 
     def _followed_log(self, until: float) -> str | None:
         """A gateway with no leader names none, since it may have missed a restore."""

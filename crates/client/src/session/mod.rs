@@ -142,6 +142,7 @@ impl Session {
     pub fn send_all(&self, lines: impl IntoIterator<Item = (u64, Bytes)>) {
         let deadline = self.shared.next_deadline();
         let push = |outbox: &mut Outbox| {
+            outbox.now = Some(Instant::now());
             lines.into_iter().for_each(|(id, line)| outbox.push(id, line, deadline));
         };
         self.shared.update(push);
@@ -151,6 +152,7 @@ impl Session {
     pub fn send_with_mark(&self, id: u64, line: Bytes, mark: Option<Mark>) {
         let deadline = self.shared.next_deadline();
         self.shared.update(|outbox| {
+            outbox.now = Some(Instant::now());
             outbox.push(id, line, deadline);
             mark.into_iter().for_each(|mark| outbox.mark(mark));
         });

@@ -19,6 +19,8 @@ const WINDOW_LINES: usize = 32 << 10;
 const WINDOW_BYTES: usize = 32 << 20;
 /// Small, since even a gateway that is full takes one request from each of its calls.
 const REQUEST_BYTES: usize = 16 << 10;
+/// A request gives one wait for all its lines.
+const SAME_WAIT_US: u64 = 250;
 
 /// A progress report: every change that `switch` installed up to `time_us` has been sent, and the
 /// last of them has `seq`.
@@ -90,6 +92,7 @@ impl From<&Mark> for Progress {
 struct PendingLine {
     id: u64,
     line: Bytes,
+    queued: Option<Instant>,
     position: Option<Position>,
     /// What it was last told that it waits for, and in which call.
     hold: Option<(String, u64)>,
@@ -151,6 +154,10 @@ pub(super) struct Outbox {
     has_lone_mark: bool,
     /// `Some(false)` until the request for it has gone out.
     sync: Option<bool>,
+    /// The caller sets this before it queues lines, and before a restart.
+    pub now: Option<Instant>,
+    /// When this call began, unless it is the first.
+    restarted: Option<Instant>,
     pub time_offset_us: i64,
     pub is_gated: bool,
     pub is_finished: bool,
@@ -170,8 +177,16 @@ impl Outbox {
         }
         let mark_before = self.mark_before(&line).map(|mark| Box::new((mark.clone(), None)));
         let (position, hold) = (None, None);
-        let pending =
-            PendingLine { id, line, position, hold, is_overdue: false, is_in_window, mark_before };
+        let pending = PendingLine {
+            id,
+            line,
+            queued: self.now,
+            position,
+            hold,
+            is_overdue: false,
+            is_in_window,
+            mark_before,
+        };
         let number = self.pending.push(pending);
         self.unsent.push_back(number);
         self.deadlines.extend(deadline.map(|deadline| (deadline, number)));
@@ -269,6 +284,7 @@ impl Outbox {
     /// Lines that never went out stay as they are, so that a resync skips what follows it. But if any
     /// were held, the gateway may have stopped reading for that, so all are put in order.
     pub fn restart(&mut self) {
+        self.restarted = self.now.filter(|_| self.calls > 0);
         self.last_repeated = self.last_sent;
         let held_in =
             |it: &PendingLine| it.hold.as_ref().filter(|_| it.position.is_none()).map(|it| it.1);
@@ -320,6 +336,14 @@ impl Outbox {
                 {
                     // A request's progress follows its changes.
                     request.progress.push(Progress::from(&*mark));
+                    self.unsent.push_front(number);
+                    break;
+                }
+                let waited = self.restarted.zip(pending.queued).map(|(end, start)| end - start);
+                let waited_us = waited.unwrap_or_default().as_micros() as u64;
+                if request.changes.is_empty() {
+                    request.waited_us = waited_us;
+                } else if request.waited_us.abs_diff(waited_us) > SAME_WAIT_US {
                     self.unsent.push_front(number);
                     break;
                 }

@@ -50,7 +50,7 @@ impl Leader {
             *sending = self.known_as(of_change(&self.network, *sending, change));
         };
         match message {
-            ToLeader::SubmitStep(lines) | ToLeader::Gate(Gate { changes: lines, .. }) => {
+            ToLeader::SubmitStep(lines, _) | ToLeader::Gate(Gate { changes: lines, .. }) => {
                 lines.iter_mut().for_each(|((_, sending), change)| renumber(sending, change));
             }
             ToLeader::IfSafe(lines) => {

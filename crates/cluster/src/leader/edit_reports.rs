@@ -44,7 +44,7 @@ impl Leader {
                 self.gating.edits.reports.last_ticket += 1;
                 let tag =
                     Tag { link: LinkId::NOBODY, ticket: self.gating.edits.reports.last_ticket };
-                self.submit(tag, xxhash_rust::xxh3::xxh3_64_with_seed(line, attempt), change);
+                self.submit(tag, xxhash_rust::xxh3::xxh3_64_with_seed(line, attempt), change, None);
                 self.take_decided();
             }
             Ok(change) => self.note_refused(&change),

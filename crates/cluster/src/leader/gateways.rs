@@ -7,11 +7,12 @@ use std::sync::Arc;
 
 use hopcheck_model::{Name, Network, Position};
 
+use super::transit::Transits;
 use super::{LinkId, Outbox};
 use crate::message::{NodeStatus, ToGateway};
 
 pub struct Gateways {
-    names: BTreeMap<LinkId, Name>,
+    links: BTreeMap<LinkId, (Name, Transits)>,
     announced: Arc<Network>,
     /// The later networks, each with the position of its edit.
     unannounced: VecDeque<(Position, Arc<Network>)>,
@@ -19,25 +20,29 @@ pub struct Gateways {
 
 impl Gateways {
     pub fn new(announced: Arc<Network>) -> Self {
-        Self { names: BTreeMap::new(), announced, unannounced: VecDeque::new() }
+        Self { links: BTreeMap::new(), announced, unannounced: VecDeque::new() }
     }
 
-    pub fn handle_connected(&mut self, link: LinkId, name: Name, outbox: &mut Outbox) {
-        self.names.insert(link, name);
+    pub fn handle_connected(&mut self, link: LinkId, name: Name, now_us: u64, outbox: &mut Outbox) {
+        self.links.insert(link, (name, Transits::new(now_us)));
         outbox.tell_gateway(link, ToGateway::Network(self.announced.clone()));
     }
 
     /// Says whether the link was a gateway's.
     pub fn handle_closed(&mut self, link: LinkId) -> bool {
-        self.names.remove(&link).is_some()
+        self.links.remove(&link).is_some()
     }
 
     pub fn has(&self, link: LinkId) -> bool {
-        self.names.contains_key(&link)
+        self.links.contains_key(&link)
+    }
+
+    pub fn transits(&mut self, link: LinkId) -> &mut Transits {
+        &mut self.links.get_mut(&link).expect("the link is a gateway's").1
     }
 
     pub fn links(&self) -> impl Iterator<Item = &LinkId> {
-        self.names.keys()
+        self.links.keys()
     }
 
     pub fn tell_all(&self, message: impl Fn() -> ToGateway, outbox: &mut Outbox) {
@@ -57,12 +62,14 @@ impl Gateways {
 
     /// One for each gateway, however many links it has.
     pub fn statuses(&self) -> impl Iterator<Item = NodeStatus> {
-        BTreeSet::from_iter(self.names.values()).into_iter().map(|name| NodeStatus {
-            name: name.to_string(),
-            role: "gateway".into(),
-            up: true,
-            caught_up: true,
-            ..NodeStatus::default()
+        BTreeSet::from_iter(self.links.values().map(|it| &it.0)).into_iter().map(|name| {
+            NodeStatus {
+                name: name.to_string(),
+                role: "gateway".into(),
+                up: true,
+                caught_up: true,
+                ..NodeStatus::default()
+            }
         })
     }
 }

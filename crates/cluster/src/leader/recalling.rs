@@ -71,7 +71,7 @@ impl Leader {
             ToLeader::Submit(changes) => {
                 self.recall(changes.iter().flat_map(|it| of_submitted(network, &it)), empty())
             }
-            ToLeader::SubmitStep(lines) => self.recall(lines.iter().flat_map(of_line), empty()),
+            ToLeader::SubmitStep(lines, _) => self.recall(lines.iter().flat_map(of_line), empty()),
             ToLeader::IfSafe(lines) => self.recall(
                 lines.iter().flat_map(|((_, sending), _, it)| of_change(network, *sending, it)),
                 lines.iter().map(|(_, attempt, change)| attempt_of_step(*attempt, once(change))),

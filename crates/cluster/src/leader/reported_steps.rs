@@ -5,6 +5,7 @@
 //! Ahead of an earlier `seq` it waits only briefly, with its switches owing it, and is then refused.
 
 use std::collections::VecDeque;
+use std::iter::repeat;
 
 use foldhash::HashSet;
 use hopcheck_gate::Ground;
@@ -34,10 +35,8 @@ struct Reported {
     footprint: Option<Footprint>,
     /// Once it is found to lack an earlier report, since when its switches have. Steps behind one gap share a wait.
     early_us: Option<u64>,
-    /// What dates a step, however long it waits.
+    /// What dates it, however long it waits.
     came_us: u64,
-    /// It has waited for a change that may be timed.
-    keeps_date: bool,
 }
 
 impl ReportedSteps {
@@ -64,12 +63,16 @@ impl ReportedSteps {
             step,
             early_us: None,
             came_us,
-            keeps_date: false,
         });
     }
 
     /// Gives a single report back, unless it would seem held behind one that waits here.
-    pub fn unless_behind(&mut self, sender: (Tag, Sending), change: Change) -> Option<Change> {
+    pub fn unless_behind(
+        &mut self,
+        sender: (Tag, Sending),
+        change: Change,
+        came_us: u64,
+    ) -> Option<Change> {
         if !self.precede(&change) {
             return Some(change);
         }
@@ -78,10 +81,16 @@ impl ReportedSteps {
             step: change.into(),
             footprint: None,
             early_us: None,
-            came_us: u64::MAX,
-            keeps_date: false,
+            came_us,
         });
         None
+    }
+
+    /// The switch of each untimed report that waits only for the leader, and when it came.
+    fn untimed(&self) -> impl Iterator<Item = (SwitchId, u64)> {
+        let all = self.waiting.iter().flat_map(|it| it.step.changes.iter().zip(repeat(it.came_us)));
+        let busy = all.filter(|(it, _)| it.time_us.is_none() && self.busy.contains(&it.switch));
+        busy.map(|(it, came_us)| (it.switch, came_us))
     }
 
     fn precede(&self, change: &Change) -> bool {
@@ -117,25 +126,28 @@ impl Leader {
             }
             self.gating.reported_steps.waiting.push_back(reported);
         }
+        self.sequencer.set_waiting_elsewhere(self.gating.reported_steps.untimed());
     }
 
     /// Takes those that have nothing to wait for, and says whether there were any.
     fn go_through_reported_steps(&mut self) -> bool {
         let all = std::mem::take(&mut self.gating.reported_steps).waiting;
         let count = all.len();
-        for mut reported in all {
+        for reported in all {
             self.take_sequenced();
             let changes = &reported.step.changes;
             let is_kept_off = !self.can_place() && self.has_base()
                 || changes.iter().any(|it| self.gating.reported_steps.precede(it))
-                || reported.footprint.as_ref().is_some_and(|it| self.sequencer.keeps_off(it));
+                || reported
+                    .footprint
+                    .as_ref()
+                    .is_some_and(|it| self.sequencer.keeps_waiting(|| it, reported.came_us));
             if is_kept_off {
                 self.gating.reported_steps.push(reported);
                 continue;
             }
             match self.sequencer.can_place(changes) {
                 Err((_, Obstacle::Waits(wait))) if reported.footprint.is_some() => {
-                    reported.keeps_date |= self.sequencer.may_be_timed(wait.switch);
                     match self.is_imminent(wait) {
                         true => self.gating.reported_steps.push(reported),
                         false => self.gating.reported_steps.waiting.push_back(reported),
@@ -152,15 +164,14 @@ impl Leader {
         self.sequencer.has_taken(switch, seq) && self.sequencer.waits_for(switch, seq).is_none()
     }
 
-    fn take_reported(
-        &mut self,
-        Reported { senders, mut step, footprint, came_us, keeps_date, .. }: Reported,
-    ) {
+    fn take_reported(&mut self, Reported { senders, mut step, footprint, came_us, .. }: Reported) {
         let earlier = senders.iter().find_map(|it| self.gating.gate.memory.refusal(it.1));
         let is_used = |it: &Change| self.sequencer.has_taken(it.switch, it.seq);
         if earlier.is_none() && (footprint.is_none() || step.changes.iter().all(is_used)) {
             let lines = senders.into_iter().zip(step.changes);
-            return lines.for_each(|((tag, sending), change)| self.submit(tag, sending, change));
+            return lines.for_each(|((tag, sending), change)| {
+                self.submit(tag, sending, change, Some(came_us))
+            });
         }
         let earlier = earlier.map(|it| (it, self.reason_for_copy(it)));
         if let Some((ground, why)) = earlier.or_else(|| self.problem_with_step(&step.changes)) {
@@ -175,7 +186,7 @@ impl Leader {
         self.take_decided();
         let (position, stamp) = self
             .sequencer
-            .place_waited(&step.changes, (came_us, keeps_date), self.now_us)
+            .place_waited(&step.changes, came_us, self.now_us)
             .expect("nothing is in its way");
         step.expect = self.waived_for(&step);
         let waiters = senders.into_iter().map(|(tag, _)| tag).zip(0..).collect();

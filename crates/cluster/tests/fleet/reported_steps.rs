@@ -12,7 +12,8 @@ impl World {
         let first = self.sent.len();
         self.sent.extend(changes.iter().map(|it| (it.clone(), Vec::new())));
         let lines = (first as u64..).map(|it| (it, it)).zip(changes.to_vec());
-        self.leader.handle_gateway(GATEWAY, ToLeader::SubmitStep(lines.collect()));
+        self.leader
+            .handle_gateway(GATEWAY, ToLeader::SubmitStep(lines.collect(), Default::default()));
         first
     }
 }

@@ -63,7 +63,7 @@ impl Script {
             let json = format!(r#"{{"switch": "{switch}", {seq} "ops": {ops}}}"#);
             Line { id: 0, json: json.into(), parsed: None }
         };
-        self.core.handle_lines(call, lines.split(' ').map(line), 0, self.now_us);
+        self.core.handle_lines(call, lines.split(' ').map(line), (0, 0), self.now_us);
     }
 
     fn messages(&mut self) -> Vec<ToLeader> {

@@ -40,12 +40,23 @@ pub(super) struct Options {
     key: String,
     sending: u64,
     offset: u32,
+    waited_us: u64,
 }
 
 async fn verdicts_of(
     peer: &Peer,
     mode: Mode,
-    &Options { attempt, ref key, sending, deadline_ms, atomic, offset, will_confirm, .. }: &Options,
+    &Options {
+        attempt,
+        ref key,
+        sending,
+        deadline_ms,
+        atomic,
+        offset,
+        will_confirm,
+        waited_us,
+        ..
+    }: &Options,
     changes: Vec<Change>,
 ) -> Result<Vec<LineVerdict>, Status> {
     let settings = Settings {
@@ -54,11 +65,14 @@ async fn verdicts_of(
         ..peer.settings(mode, attempt, key, sending, deadline_ms)
     };
     if !atomic && steps::begin(&changes) {
-        return steps::verdicts(peer.worker.clone(), settings, changes, offset.into()).await;
+        return steps::verdicts(peer.worker.clone(), settings, changes, (offset.into(), waited_us))
+            .await;
     }
     // A call takes no part while it has no room, and a deadline counts from when a line is taken.
     let is_whole = mode.takes_whole_input() || deadline_ms.is_some();
-    let part = |part: &[Change]| Ok(SubmitRequest { changes: part.to_vec(), ..Default::default() });
+    let part = |part: &[Change]| {
+        Ok(SubmitRequest { changes: part.to_vec(), waited_us, ..Default::default() })
+    };
     let parts: Vec<_> =
         changes.chunks(if is_whole { usize::MAX } else { PART_LINES }).map(part).collect();
     let responses = call::answer(peer.worker.clone(), settings.clone(), stream::iter(parts));

@@ -27,7 +27,7 @@ async fn lead(worker: &Worker, takes_ms: impl Fn(u64) -> u64) -> Infallible {
         worker.step(Core::handle_time);
         while let Some(message) = worker.step(Core::poll_to_leader) {
             let lines = match message {
-                ToLeader::SubmitStep(lines) => lines,
+                ToLeader::SubmitStep(lines, _) => lines,
                 ToLeader::Gate(gate) => gate.changes,
                 _ => continue,
             };
@@ -65,7 +65,7 @@ async fn send_file(mode: Mode, takes_ms: impl Fn(u64) -> u64) -> (u64, u64) {
         Change { id, json: json.into() }
     };
     let verdicts = tokio::select! {
-        all = verdicts(worker.clone(), settings, (1..=STEPS).map(line).collect(), 0) => all.unwrap(),
+        all = verdicts(worker.clone(), settings, (1..=STEPS).map(line).collect(), (0, 0)) => all.unwrap(),
         never = lead(&worker, takes_ms) => match never {},
     };
     let encoded = Response { verdicts, rest: Default::default() }.encode().verdicts;

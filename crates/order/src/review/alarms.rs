@@ -7,6 +7,7 @@ use std::ops::Range;
 use hopcheck_model::{Footprint, Kind, Name, Network, Position, Violation};
 
 use super::Trail;
+use crate::Timing;
 
 /// What a verdict needs one witness of: a kind, and for an intent its id.
 pub type Topic = (Kind, Option<Name>);
@@ -22,6 +23,8 @@ struct Alarm {
     is_rewritten: bool,
     is_questioned: bool,
     is_expected: bool,
+    /// It is the verdict of an untimed step, which no other that takes a later position can alter.
+    is_untimed: bool,
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +45,7 @@ impl Alarms {
                 is_rewritten: witness.hops().any(|hop| !hop.headers.is_empty()),
                 is_questioned: false,
                 is_expected,
+                is_untimed: false,
             };
             let known = self.0.entry(step).or_default();
             let is_news =
@@ -53,6 +57,11 @@ impl Alarms {
             is_news
         };
         witnesses.iter().filter(is_news).cloned().collect()
+    }
+
+    pub fn note_untimed(&mut self, step: Position) {
+        let all = self.0.get_mut(&step).into_iter().flat_map(BTreeMap::values_mut);
+        all.for_each(|it| it.is_untimed = true);
     }
 
     pub fn stands(&self, step: Position, topic: &Topic) -> bool {
@@ -77,12 +86,13 @@ impl Alarms {
     pub fn question(
         &mut self,
         steps: Range<Position>,
-        footprint: &Footprint,
+        (footprint, timing): (&Footprint, Timing),
         network: &Network,
     ) -> Vec<(Position, Vec<(Topic, Trail)>)> {
         let is_touched = |alarm: &Alarm| {
             let header = alarm.trail.as_ref().and_then(|it| it.header.resolve(network));
             header.is_some_and(|it| match footprint {
+                _ if alarm.is_untimed && timing == Timing::Held => false,
                 Footprint::Routes(routes) if !alarm.is_rewritten => {
                     routes.iter().any(|&(vrf, dst)| vrf == it.vrf && dst.holds(it.family, it.dst))
                 }

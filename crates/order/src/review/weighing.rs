@@ -46,6 +46,8 @@ pub(super) struct Batch {
     pub latest_us: u64,
     /// Switches to doubt, besides the stale ones.
     pub doubted: Vec<SwitchId>,
+    /// Switches' clocks date all the steps, or else none.
+    pub has_clocks: bool,
 }
 
 #[derive(Debug, Default)]
@@ -66,7 +68,7 @@ impl Weighing {
         deadline_us: u64,
     ) {
         let switch = step.changes.first().map(|change| change.switch);
-        let stage = if stamp.is_timed() { Stage::Wary } else { Stage::First };
+        let stage = if stamp.has_clock() { Stage::Wary } else { Stage::First };
         let (footprint, must_wait) = (step.footprint(), false);
         let accused =
             Accused { stamp, switch, footprint, judgement, deadline_us, stage, must_wait };
@@ -130,8 +132,11 @@ impl Weighing {
         }
         // A search may be long, so the others don't go with it.
         let room = [Stage::Wary, Stage::First, Stage::Search].map(has_room);
-        let stage = self.waiting.values().find(|it| room[it.stage as usize] && is_ready(it))?.stage;
-        let is_taken = |_: &_, it: &mut Accused| it.stage == stage && is_ready(it);
+        let first = self.waiting.values().find(|it| room[it.stage as usize] && is_ready(it))?;
+        let (stage, has_clocks) = (first.stage, first.stamp.has_clock());
+        let is_taken = |_: &_, it: &mut Accused| {
+            (it.stage, it.stamp.has_clock()) == (stage, has_clocks) && is_ready(it)
+        };
         let most = FIRST_BATCH + self.ruled / MOST_IN_FLIGHT;
         let ready: BTreeMap<_, _> = self.waiting.extract_if(.., is_taken).take(most).collect();
         let latest_us = ready.values().map(|accused| accused.stamp.shown_us()).max()?;
@@ -152,7 +157,7 @@ impl Weighing {
         let steps = ready.iter().map(|(&position, accused)| (position, known(accused))).collect();
         self.asked.insert(id, ready);
         let doubted = if stage == Stage::Wary { silent.clone() } else { Vec::new() };
-        Some(Batch { steps, footprint, latest_us, doubted })
+        Some(Batch { steps, footprint, latest_us, doubted, has_clocks })
     }
 
     /// The final judgements of the steps in question `id`, if that was a weighing.

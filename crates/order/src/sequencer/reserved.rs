@@ -2,11 +2,15 @@
 //!
 //! An untimed change that is kept off holds up only those that wait for it by `seq` or `after`. A timed
 //! one holds up all later timed ones, since they go in time order.
+//!
+//! An untimed change waits in the same way if it came before an earlier leader's last step, until that
+//! leader's stamps are recalled. Either way it keeps the date of its arrival.
 
 use std::borrow::Borrow;
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use hopcheck_model::{Footprint, KeyRange, Scope};
+use hopcheck_model::{Footprint, KeyRange, Scope, SwitchId};
 
 use super::{Released, Sequencer};
 
@@ -19,9 +23,15 @@ pub(super) struct Reserved {
     pub untimed: Vec<Reverse<Released>>,
     /// The count of arrivals when it began.
     since: u64,
+    /// For each switch with a report that waits at the caller, when the first came.
+    pub elsewhere: BTreeMap<SwitchId, u64>,
 }
 
 impl Reserved {
+    pub fn first_came_us(&self) -> Option<u64> {
+        self.untimed.first().map(|it| it.0.came_us)
+    }
+
     pub fn keeps_off<F: Borrow<Footprint>>(&self, footprint: impl FnOnce() -> F) -> bool {
         match self.scope.ranges() {
             [] => false,
@@ -46,9 +56,23 @@ impl<T> Sequencer<T> {
         !self.reserved.scope.ranges().is_empty()
     }
 
-    /// Whether a step of reports should wait before it is given to [`Self::place`].
-    pub fn keeps_off(&self, footprint: &Footprint) -> bool {
-        self.reserved.keeps_off(|| footprint)
+    /// Whether an untimed change, or a step of reports, has to wait before it is placed.
+    pub fn keeps_waiting<F: Borrow<Footprint>>(
+        &self,
+        footprint: impl FnOnce() -> F,
+        came_us: u64,
+    ) -> bool {
+        self.reserved.keeps_off(footprint)
+            || self.is_stamping() && self.stamper.untimed_awaits_recall(came_us)
+    }
+
+    /// Tells of all the reports that the caller keeps waiting, each with when it came.
+    pub fn set_waiting_elsewhere(&mut self, reports: impl Iterator<Item = (SwitchId, u64)>) {
+        self.reserved.elsewhere.clear();
+        for (switch, came_us) in reports {
+            let first_us = self.reserved.elsewhere.entry(switch).or_insert(came_us);
+            *first_us = came_us.min(*first_us);
+        }
     }
 
     /// Whether a reservation has kept too many changes waiting to take more.
@@ -57,8 +81,7 @@ impl<T> Sequencer<T> {
     }
 
     pub(super) fn is_kept_off(&self, next: &Released) -> bool {
-        let waiting = || self.holds.get(next.switch, next.seq);
-        self.is_reserving()
-            && waiting().is_some_and(|it| self.reserved.keeps_off(|| Footprint::of(&it.change.ops)))
+        let waiting = self.holds.get(next.switch, next.seq);
+        waiting.is_some_and(|it| self.keeps_waiting(|| Footprint::of(&it.change.ops), it.came_us))
     }
 }

@@ -33,6 +33,13 @@ pub(super) struct Seen {
     stored: (Reached, [Position; 2]),
 }
 
+#[derive(PartialEq)]
+enum Hold {
+    BehindTimed,
+    /// It [has to wait](Sequencer::keeps_waiting), or one before it has.
+    Kept,
+}
+
 impl<T> Sequencer<T> {
     /// Call this after [`Self::resume_time`] and the first [`Self::handle_network`].
     pub fn resume_coverage(&mut self, coverage: Coverage) {
@@ -186,7 +193,8 @@ impl<T> Sequencer<T> {
 
     /// The time up to which the log has all that a source saw, but for its gaps.
     pub(crate) fn seen_until_us(&self, switch: SwitchId) -> Option<u64> {
-        self.covered_before(switch, self.lacked_us(switch))
+        let lacked_us = self.lacked_us(switch).into_iter().chain(self.kept_us(switch));
+        self.covered_before(switch, lacked_us.min())
     }
 
     /// The same for a verdict, which goes with the [`Self::late_refusals`].
@@ -194,23 +202,42 @@ impl<T> Sequencer<T> {
         self.covered_before(switch, self.undecided_us(switch))
     }
 
+    /// The switches with an untimed change that waits only for the leader, each with the last moment before it came.
+    /// That bears on timed changes alone, since positions put the others in order.
+    pub(crate) fn kept(&self) -> Vec<(SwitchId, u64)> {
+        let has_any = !self.reserved.untimed.is_empty();
+        let holding = has_any.then(|| self.holds.switches()).into_iter().flatten();
+        let all = holding.chain(self.reserved.elsewhere.keys().copied());
+        let all = all.filter(|&it| !self.is_vouched_for(it));
+        all.filter_map(|it| Some((it, self.kept_us(it)?))).collect()
+    }
+
+    fn kept_us(&self, switch: SwitchId) -> Option<u64> {
+        let held_us = self.untimed_hold(switch).filter(|it| it.0 == Hold::Kept).map(|it| it.1);
+        let elsewhere_us = self.reserved.elsewhere.get(&switch).map(|it| it.saturating_sub(1));
+        held_us.into_iter().chain(elsewhere_us).min()
+    }
+
     fn covered_before(&self, switch: SwitchId, lacked_us: Option<u64>) -> Option<u64> {
-        let lacked_us = lacked_us.into_iter().chain(self.held_untimed_us(switch));
+        let held_us = self.untimed_hold(switch).filter(|it| it.0 == Hold::BehindTimed);
+        let lacked_us = lacked_us.into_iter().chain(held_us.map(|it| it.1));
         lacked_us.filter(|_| !self.is_vouched_for(switch)).chain(self.covered_us(switch)).min()
     }
 
-    /// The last moment before an untimed change that is held behind a source's, and so will keep the date of
-    /// its arrival.
-    fn held_untimed_us(&self, switch: SwitchId) -> Option<u64> {
+    /// Why the switch's next change waits, and the last moment before it came. `None` if it has a time, or waits
+    /// for an untimed change that has yet to come, since it will then count from that one.
+    fn untimed_hold(&self, switch: SwitchId) -> Option<(Hold, u64)> {
         let first_of = |switch| self.holds.queue(switch).next();
         let own = first_of(switch).filter(|it| it.moment.is_none())?;
-        let mut next = &own.change;
+        let (mut next, known_us) = (&own.change, own.came_us.saturating_sub(1));
         for _ in 0..LONGEST_CHAIN {
             let previous = (next.switch, Seq(next.seq.0 - 1));
             let all = next.after.iter().copied().chain([previous]);
             let mut awaited = all.filter(|&(it, seq)| seq > self.holds.placed(it)).map(|it| it.0);
             if awaited.clone().any(|it| self.may_be_timed(it)) {
-                return Some(own.came_us.saturating_sub(1));
+                return Some((Hold::BehindTimed, known_us));
+            } else if awaited.clone().next().is_none() {
+                return (!self.reserved.untimed.is_empty()).then_some((Hold::Kept, known_us));
             }
             next = &first_of(awaited.find(|&it| it != next.switch)?)?.change;
         }
@@ -225,7 +252,8 @@ impl<T> Sequencer<T> {
     ) -> Vec<(SwitchId, u64)> {
         let lacking = self.coverage.refused_us().keys().chain(self.seen.repeats.keys());
         let holding = (!self.holds.is_empty()).then(|| self.holds.switches()).into_iter().flatten();
-        let lacking = lacking.chain(self.seen.foreseen.keys()).copied();
+        let lacking =
+            lacking.chain(self.seen.foreseen.keys()).chain(self.reserved.elsewhere.keys()).copied();
         let lacking = lacking
             .chain(holding.filter(|&it| self.holds.has_any_of(it)))
             .filter(|it| !self.sources.removed().contains(it));

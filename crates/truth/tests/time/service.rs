@@ -485,7 +485,7 @@ impl Trace {
         }
         let (mut log, mut sent, mut last_seqs) =
             (Log::default(), Vec::new(), vec![Seq(0); lanes.len()]);
-        let mut told_us = BTreeMap::new();
+        let (mut told_us, mut sent_us) = (BTreeMap::new(), Vec::new());
         let rewind_us = self.first_rewind_us.unwrap_or(settings.rewind_us);
         let mut service = Service::start(
             self,
@@ -528,9 +528,11 @@ impl Trace {
                     ..change.clone()
                 });
             }
-            sent[first_unheard..].iter().for_each(|change| {
-                _ = service.sequencer.handle_change(change.clone(), (), wall_us)
-            });
+            sent_us.resize(sent.len(), now_us);
+            for (change, sent_us) in sent.iter().zip(&sent_us).skip(first_unheard) {
+                let came_us = service.sequencer.came_at_us(now_us - sent_us, wall_us);
+                service.sequencer.handle_waited_change(change.clone(), (), Some(came_us), wall_us);
+            }
             for change in
                 sent[first_unheard..].iter().filter(|it| self.without_progress.contains(&it.switch))
             {

@@ -158,13 +158,22 @@ fn nor_do_untimed_changes_that_are_held_behind_them() {
     assert!(flaws.is_empty(), "{}", flaws.join("\n"));
 }
 
-/// No log has its arrival, so it is dated by when it is sent to the new leader.
+/// No log has its arrival, but its gateway knows how long it has waited.
 #[test]
-#[should_panic = "a phantom"]
-fn known_issue_a_held_change_keeps_its_date_through_a_failover() {
-    let timed = read_late(contended(165), (lateness(165).0 / 4.0, 30_000), 165);
-    let trace = Trace { failovers_us: vec![541_000], ..with_held_changes(timed, 165) };
-    assert!(trace.tally(&trace.run(Settings::default()), 1000).phantoms.is_empty(), "a phantom");
+fn a_held_change_keeps_its_date_through_a_failover() {
+    let flaw = |seed| {
+        let timed = read_late(contended(seed), (lateness(seed).0 / 4.0, 30_000), seed);
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ 7);
+        let failover_us = if seed == 165 { 541_000 } else { rng.random_range(300_000..700_000) };
+        let recall_us = [0, 0, 30_000, 200_000][seed as usize % 4];
+        let trace =
+            Trace { failovers_us: vec![failover_us], recall_us, ..with_held_changes(timed, seed) };
+        let log = trace.run(Settings::default());
+        let story = || format!("seed {seed}, at {failover_us}:\n{}", story(&trace, &log));
+        (!is_right(&trace, &log)).then(story)
+    };
+    let flaws: Vec<_> = seeds(600).into_par_iter().filter_map(flaw).collect();
+    assert!(flaws.is_empty(), "{}", flaws.join("\n"));
 }
 
 #[test]

@@ -19,7 +19,7 @@ fn nothing_that_one_logs_network_has_read_reaches_another_log() {
     assert_eq!(script.core.failure(call), Some(&Failure::Replaced));
     // It was being parsed on another thread.
     let line = Line { id: 0, json: json[..].into(), parsed: Some(parsed.into()) };
-    script.core.handle_lines(call, [line], 0, 0);
+    script.core.handle_lines(call, [line], (0, 0), 0);
     let again = script.open(|_| {});
     script.core.handle_progress(again, vec![report]).unwrap();
     script.send(again, "b1");

@@ -13,7 +13,12 @@ fn heard_before_a_resync(later_seqs: &[u64]) -> Vec<String> {
     script.send(call, "a1");
     (1..=100).for_each(|time_us| report(&mut script, time_us, 1));
     let json = br#"{"switch": "a", "seq": 2, "resync": true, "ops": [{"op": "clear"}]}"#;
-    script.core.handle_lines(call, [Line { id: 0, json: json[..].into(), parsed: None }], 0, 0);
+    script.core.handle_lines(
+        call,
+        [Line { id: 0, json: json[..].into(), parsed: None }],
+        (0, 0),
+        0,
+    );
     (102..).zip(later_seqs).for_each(|(time_us, &seq)| report(&mut script, time_us, seq));
     let heard = script.messages().into_iter().flat_map(|message| match message {
         ToLeader::Progress(all) => Vec::from_iter(all.iter().map(|it| format!("t{}", it.time_us))),
@@ -51,7 +56,12 @@ fn nor_does_a_sign_off_overtake_that_progress() {
     (1..=1000).for_each(|seq| script.send(call, &format!("a{seq}")));
     report(&mut script, 100, 1000, false);
     let json = br#"{"switch": "a", "seq": 1001, "resync": true, "ops": [{"op": "clear"}]}"#;
-    script.core.handle_lines(call, [Line { id: 0, json: json[..].into(), parsed: None }], 0, 0);
+    script.core.handle_lines(
+        call,
+        [Line { id: 0, json: json[..].into(), parsed: None }],
+        (0, 0),
+        0,
+    );
     report(&mut script, 102, 1001, true);
     let mut messages = script.messages();
     script.now_us += 1_000_000;

@@ -13,7 +13,7 @@ fn a_bad_line_that_was_parsed_aside_is_not_parsed_again() {
     let parsed = Some(script.core.parser().unwrap().parse(bad, true).into());
     // This text would pass, so a second look at it shows.
     let json = r#"{"switch": "a", "seq": 1, "ops": []}"#.into();
-    script.core.handle_lines(call, [Line { id: 0, json, parsed }], 0, 0);
+    script.core.handle_lines(call, [Line { id: 0, json, parsed }], (0, 0), 0);
     assert!(script.forwarded().is_empty());
     assert_eq!(script.read(call), "a1 refused");
 }
