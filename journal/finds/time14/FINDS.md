@@ -7,9 +7,9 @@ A model tested these against the true order, on a development build of 0.9.0 (ab
 | find | steps | cause | state |
 |---|---|---|---|
 | A true fault is withdrawn or missed, and its change has no `unchecked` line | An edit or new intents fall inside one change's span, and another change follows within that span. 6 of 1,500 random stories | A window keeps every earlier stamp before an edit, so it never tried the span after the later change | Mended: that change is `unchecked`. `spans::an_edit_inside_a_span_…` failed on 5 seeds before. None of 10,000 stories with edits fails now |
-| A phantom late finding, as in 0.8.0 | [reservation-redates-untimed-report.py](reservation-redates-untimed-report.py) | An untimed report that the gate's reservation holds is dated at its release, after a timed one that came later | Open. Keeping its date would make the last find common |
-| A phantom or a silent miss after a failover | An untimed change is held when the leader fails. 44 of 1,500 stories, and none in which no untimed change was waiting then | No log has its arrival, so it counts from when it is sent again | Open: `spans::known_issue_a_held_change_keeps_its_date_through_a_failover` |
-| Held changes of one prefix are `unknown`, and their rewind takes a minute or more. New in 0.9.0 | [held-batch-stalls-rewinds.py](held-batch-stalls-rewinds.py) | Held changes count as timed, so two switches' batches are one crowd. One profile had nearly all its time in `Planner::ask_late`, which scans the whole stretch for each late step | Open |
+| A phantom late finding, as in 0.8.0 | [reservation-redates-untimed-report.py](reservation-redates-untimed-report.py) | An untimed report that the gate's reservation holds is dated at its release, after a timed one that came later | Mended: [waiting changes](../../waiting-changes.md) |
+| A phantom or a silent miss after a failover | An untimed change is held when the leader fails. 44 of 1,500 stories, and none in which no untimed change was waiting then | No log has its arrival, so it counts from when it is sent again | Mended: `spans::a_held_change_keeps_its_date_through_a_failover` |
+| Held changes of one prefix are `unknown`, and their rewind takes a minute or more. New in 0.9.0 | [held-batch-stalls-rewinds.py](held-batch-stalls-rewinds.py) | Held changes count as timed, so two switches' batches are one crowd. One profile had nearly all its time in `Planner::ask_late`, which scans the whole stretch for each late step | Mended |
 
 With 6,000 held changes, verdicts took up to 15 s and the rewind was still open after 56 s. 0.8.0 took 1 s and 3 s. With 600, one run was still open after 40 s, and another took under 3 s.
 With 3,000 prefixes it took 29 s, where 0.8.0 took 2 s. 6,000 timed changes with one date are as slow in both releases.

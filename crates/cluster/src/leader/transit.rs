@@ -66,3 +66,34 @@ impl Transits {
         self.origins_us[0].min(self.origins_us[1])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The wait of each message, which is sent and read at these times, on a link that opens at 0.
+    fn waits_ms(messages_ms: &[(u64, u64)]) -> Vec<u64> {
+        let sequencer = Sequencer::<()>::new(Default::default(), [], Default::default());
+        let mut transits = Transits::new(0);
+        let wait_ms = |&(sent_ms, read_ms): &(u64, u64)| {
+            transits.handle_message(Some(sent_ms * 1000), read_ms * 1000, &sequencer);
+            transits.waited_us(None, read_ms * 1000) / 1000
+        };
+        messages_ms.iter().map(wait_ms).collect()
+    }
+
+    #[test]
+    fn a_backlog_is_dated_to_its_end_and_in_order() {
+        assert_eq!(waits_ms(&[(0, 300), (290, 300), (400, 401)]), [300, 10, 0]);
+        assert_eq!(waits_ms(&[(100, 140), (101, 160), (150, 161)]), [0, 20, 11]);
+    }
+
+    #[test]
+    fn clocks_that_drift_apart_make_no_backlog() {
+        for gap_ms in [10_000, 90_000, 3_600_000] {
+            let messages =
+                Vec::from_iter((1..2000).map(|it| (it * (gap_ms - gap_ms / 10_000), it * gap_ms)));
+            assert!(waits_ms(&messages).iter().all(|&it| it == 0), "{gap_ms}");
+        }
+    }
+}

@@ -1,7 +1,7 @@
 //! Changes with no time, beside timed reports that wait for their turn or are still on their way. s0 sends
 //! the prefix to s1, so s1 makes a loop by turning it back. s3 is slow, but not stale.
 
-use hopcheck_cluster::message::{GateMode, ToLeader};
+use hopcheck_cluster::message::{GateMode, SubmissionWriter, ToLeader};
 use hopcheck_model::{Change, Notice, Outcome, Position, Seq, SwitchId};
 use hopcheck_order::Progress;
 
@@ -191,6 +191,80 @@ fn one_that_is_held_behind_an_untimed_change_casts_no_doubt() {
     scene.send("report", route(3, 1, "10.0.8.0/24", "host"));
     assert_eq!(scene.alarms(), (true, Vec::new()));
     assert_eq!(scene.world.verdict(ticket).result, Outcome::Unsafe);
+}
+
+/// s2's report gets in a gated change's way, so the gate reserves the prefix while the first change comes.
+fn has_alarm_in_a_reservation(way: &str, kept: Change, next: Change) -> bool {
+    let mut scene = Scene::new();
+    let pause = |scene: &mut Scene, is_paused| {
+        scene.world.verifiers.values_mut().for_each(|it| it.paused = is_paused);
+    };
+    pause(&mut scene, true);
+    scene.send("gate", route(3, 1, PREFIX, "host"));
+    scene.ticks(20);
+    scene.send("report", route(2, 1, PREFIX, "host"));
+    scene.ticks(1);
+    let placed = scene.world.leader.last_placed();
+    scene.send(way, kept);
+    scene.ticks(2);
+    scene.report(next, 0);
+    scene.ticks(2);
+    assert_eq!(scene.world.leader.last_placed(), placed, "nothing is reserved");
+    scene.send("report", route(2, 2, "10.0.6.0/24", "host"));
+    scene.ticks(1);
+    pause(&mut scene, false);
+    scene.alarms().0
+}
+
+#[test]
+fn or_if_the_gate_has_reserved_its_destinations() {
+    for way in ["report", "step"] {
+        let (away, back) = (route(0, 1, PREFIX, "host"), route(1, 1, PREFIX, "left"));
+        assert!(!has_alarm_in_a_reservation(way, away.clone(), back.clone()), "{way}: a phantom");
+        assert!(has_alarm_in_a_reservation(way, back, away), "{way}: a hidden loop");
+    }
+}
+
+impl Scene {
+    /// As a gateway sends a line that it has had since so long before its link began.
+    fn send_again(&mut self, change: Change, waited_us: u64) {
+        self.world.submit(change.clone());
+        let (ticket, mut lines) =
+            (self.world.waiting.pop_back().unwrap(), SubmissionWriter::default());
+        lines.push((ticket, ticket), Some(-waited_us.cast_signed()), change);
+        self.world.leader.handle_gateway(GATEWAY, ToLeader::Submit(lines.take()));
+    }
+}
+
+/// The first change is lost with the leader, which has placed the second.
+fn alarms_over_a_failover(lost: Change, next: Change, is_timed: bool) -> (bool, Vec<Notice>) {
+    let mut scene = Scene::new();
+    let came_us = scene.now_us();
+    scene.ticks(4);
+    match is_timed {
+        true => scene.report(next, 0),
+        false => _ = scene.send("report", next),
+    }
+    scene.ticks(7);
+    scene.world.replace_leader_after(usize::MAX);
+    scene.send_again(lost, scene.now_us() - came_us);
+    scene.alarms()
+}
+
+#[test]
+fn or_if_it_is_sent_again_to_the_next_leader() {
+    let (away, back) = (route(0, 1, PREFIX, "host"), route(1, 1, PREFIX, "left"));
+    let (_, notices) = alarms_over_a_failover(away.clone(), back.clone(), true);
+    assert!(notices.iter().all(|it| !it.late), "a phantom: {notices:?}");
+    assert!(notices.iter().any(|it| !it.withdrawn.is_empty()), "a phantom stands");
+    assert!(alarms_over_a_failover(back, away, true).0, "a hidden loop");
+}
+
+#[test]
+fn but_positions_put_untimed_changes_in_order_where_nothing_is_timed() {
+    let (away, back) = (route(0, 1, PREFIX, "host"), route(1, 1, PREFIX, "left"));
+    assert_eq!(alarms_over_a_failover(away.clone(), back.clone(), false), (true, Vec::new()));
+    assert_eq!(alarms_over_a_failover(back, away, false), (false, Vec::new()));
 }
 
 #[test]

@@ -447,3 +447,24 @@ fn lines_with_no_seq_do_not_pass_those_of_their_switch_that_were_given_up() {
     script.send(call, "a b a1");
     assert_eq!((script.forwarded().len(), script.read(call).as_str()), (2, "a0 held"));
 }
+
+#[test]
+fn the_leader_is_told_when_a_line_came_if_it_has_been_sent_before() {
+    let mut script = Script::new();
+    let call = script.open(|_| {});
+    let transits = |script: &mut Script| {
+        let [ToLeader::Submit(lines)] = &script.messages()[..] else { panic!() };
+        (lines.sent_us, Vec::from_iter(lines.iter().map(|it| it.came_us)))
+    };
+    script.now_us = 1000;
+    script.send(call, "a1");
+    assert_eq!(transits(&mut script), (Some(1000), vec![None]));
+
+    script.now_us = 5000;
+    script.new_leader();
+    script.now_us = 6000;
+    script.send(call, "a2");
+    let (other, json) = (script.open(|_| {}), r#"{"switch": "b", "seq": 1, "ops": []}"#.into());
+    script.core.handle_lines(other, [Line { id: 0, json, parsed: None }], (0, 9000), 6000);
+    assert_eq!(transits(&mut script), (Some(1000), vec![Some(-4000), None, Some(-8000)]));
+}

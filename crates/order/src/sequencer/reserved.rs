@@ -62,8 +62,7 @@ impl<T> Sequencer<T> {
         footprint: impl FnOnce() -> F,
         came_us: u64,
     ) -> bool {
-        self.reserved.keeps_off(footprint)
-            || self.is_stamping() && self.stamper.untimed_awaits_recall(came_us)
+        self.reserved.keeps_off(footprint) || self.awaits_recall(came_us)
     }
 
     /// Tells of all the reports that the caller keeps waiting, each with when it came.
@@ -78,6 +77,17 @@ impl<T> Sequencer<T> {
     /// Whether a reservation has kept too many changes waiting to take more.
     pub fn is_backed_up(&self) -> bool {
         self.is_reserving() && self.arrivals - self.reserved.since >= MOST_TAKEN
+    }
+
+    /// Whether untimed reports wait for an earlier leader's stamps. No stale switch stands for those.
+    pub(super) fn has_unrecalled_reports(&self) -> bool {
+        let own = self.reserved.untimed.iter().map(|it| it.0.came_us);
+        let mut all = own.chain(self.reserved.elsewhere.values().copied());
+        self.stamper.unrecalled_us().is_some() && all.any(|it| self.awaits_recall(it))
+    }
+
+    fn awaits_recall(&self, came_us: u64) -> bool {
+        self.is_stamping() && self.stamper.untimed_awaits_recall(came_us)
     }
 
     pub(super) fn is_kept_off(&self, next: &Released) -> bool {

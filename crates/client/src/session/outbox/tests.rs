@@ -174,3 +174,25 @@ fn the_progress_from_before_a_resync_goes_ahead_of_it_in_every_call() {
 fn any_other_progress_is_merged() {
     assert_eq!(said_after_a_stall(r#""seq": 2, "resync": false"#), ["a1 a2 t200"; 2]);
 }
+
+#[test]
+fn a_line_that_is_sent_again_says_how_long_it_has_waited() {
+    let (mut outbox, start) = (Outbox::default(), Instant::now());
+    let at = |ms| Some(start + Duration::from_millis(ms));
+    let waits = |outbox: &mut Outbox| {
+        let requests = std::iter::from_fn(|| outbox.poll_request());
+        Vec::from_iter(requests.map(|it| (it.changes.len(), it.waited_us)))
+    };
+    for (id, ms) in [(1, 0), (2, 0), (3, 10)] {
+        outbox.now = at(ms);
+        outbox.push(id, "{}".into(), None);
+    }
+    outbox.restart();
+    assert_eq!(waits(&mut outbox), [(3, 0)]);
+
+    outbox.now = at(500);
+    outbox.restart();
+    outbox.now = at(501);
+    outbox.push(4, "{}".into(), None);
+    assert_eq!(waits(&mut outbox), [(2, 500_000), (1, 490_000), (1, 0)]);
+}
