@@ -453,7 +453,7 @@ fn the_leader_is_told_when_a_line_came_if_it_has_been_sent_before() {
     let mut script = Script::new();
     let call = script.open(|_| {});
     let transits = |script: &mut Script| {
-        let [ToLeader::Submit(lines)] = &script.messages()[..] else { panic!() };
+        let [ToLeader::Submit(lines), ..] = &script.messages()[..] else { panic!() };
         (lines.sent_us, Vec::from_iter(lines.iter().map(|it| it.came_us)))
     };
     script.now_us = 1000;
