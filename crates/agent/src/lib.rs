@@ -140,7 +140,7 @@ async fn report(
         let lineage = client.lineage().await?;
         let own = (settings.switch.as_str(), met.0.clone());
         let latest = record::latest_changes(client, own, met.1, settings.install_within).await;
-        let recorded = record::routeless_tables(client, &settings.switch, &met.0).await;
+        let recorded = record::routeless_tables(client, &settings.switch, &met.0).await.readable();
         let stale_us = record::unseen_since_us(client, &settings.switch, &met.3).await;
         anyhow::Ok((met, (lineage, latest, recorded), stale_us))
     };

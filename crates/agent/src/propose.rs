@@ -43,7 +43,7 @@ pub async fn propose(
     let edited = read_edited(dir)?;
     // The `seq` comes first. If the record moves on meanwhile, the gate refuses the change.
     let (network, last_seq, interfaces, _) = crate::meet(client, &settings.switch).await?;
-    let recorded = record::routeless_tables(client, &settings.switch, &network).await;
+    let recorded = record::routeless_tables(client, &settings.switch, &network).await.whole()?;
     let switch = network.switch_id(&settings.switch).expect("the cluster knows it");
 
     let mut dumps = Dumps::of_announced()?;

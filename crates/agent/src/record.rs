@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use hopcheck_api::{AgentClaim, Destination, HistoryRequest, TablesRequest, TablesResponse};
 use hopcheck_client::{Client, ClusterClock, Error, Stub};
-use hopcheck_model::{Change, Network, Seq, Tables, json};
+use hopcheck_model::json::{self, Malformed};
+use hopcheck_model::{Change, Network, Seq, Tables};
 use serde_json::Value;
 
 use crate::RETRY;
@@ -179,20 +180,48 @@ fn unless_rejected<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
     }
 }
 
-/// The switch's recorded tables but for its routes, which are many. What the network no longer has is left out.
-pub async fn routeless_tables(client: &Client, switch: &str, known: &Network) -> Tables {
+/// A switch's recorded tables but for its routes, which are many.
+#[derive(Default)]
+pub struct Routeless {
+    tables: Tables,
+    /// The fault of a line that was left out. It is of a later release, or names a newer VRF.
+    unread: Option<Malformed>,
+}
+
+impl Routeless {
+    fn take(&mut self, known: &Network, line: &str) {
+        match json::parse_base_line(known, line.as_bytes()) {
+            Ok(change) => change.ops.iter().for_each(|op| self.tables.apply(op)),
+            Err(fault) => self.unread = Some(fault),
+        }
+    }
+
+    /// For a proposal, which deletes only the rules that it knows of.
+    pub fn whole(self) -> anyhow::Result<Tables> {
+        let Some(fault) = self.unread else { return Ok(self.tables) };
+        anyhow::bail!(
+            "can't read this switch's recorded tables ({fault}); try again, and upgrade this \
+             command if it is older than the cluster"
+        )
+    }
+
+    /// For an agent, whose resync replaces them all.
+    pub fn readable(self) -> Tables {
+        self.tables
+    }
+}
+
+pub async fn routeless_tables(client: &Client, switch: &str, known: &Network) -> Routeless {
     let attempt = async || {
         let within = vec![Destination { vrf: "".into(), prefix: "0.0.0.0/32".into() }];
         let request = TablesRequest { switch: switch.into(), within, ..TablesRequest::default() };
-        let mut tables = Tables::default();
+        let mut tables = Routeless::default();
         let take = |response: TablesResponse| {
             // An answer that begins again says its position again.
             if response.position.is_some() {
-                tables = Tables::default();
+                tables = Routeless::default();
             }
-            let parse = |line: &String| json::parse_base_line(known, line.as_bytes()).ok();
-            let lines = response.base.iter().filter_map(parse);
-            lines.flat_map(|it| it.ops).for_each(|op| tables.apply(&op));
+            response.base.iter().for_each(|line| tables.take(known, line));
             Ok(())
         };
         client.tables(request, take).await?;
@@ -204,6 +233,17 @@ pub async fn routeless_tables(client: &Client, switch: &str, known: &Network) ->
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn nothing_is_proposed_on_tables_with_a_line_of_a_later_release() {
+        let network = br#"{"switches": [{"name": "a"}], "links": []}"#;
+        let network = json::parse_network(network).unwrap();
+        let mut recorded = Routeless::default();
+        let line = r#"{"switch": "a", "ops": [{"op": "set_premise", "novel": true}]}"#;
+        recorded.take(&network, line);
+        let refusal = recorded.whole().unwrap_err().to_string();
+        assert!(refusal.contains("novel") && refusal.contains("upgrade"), "{refusal}");
+    }
 
     #[test]
     fn a_slow_status_does_not_shorten_the_time_that_no_agent_saw() {

@@ -151,7 +151,7 @@ impl Questions {
         request: api::TablesRequest,
     ) -> BoxStream<'static, Result<TablesResponse, Status>> {
         let (switch, at) = (name(request.switch), request.position.map(Position));
-        let with_removed = request.with_removed;
+        let (with_removed, is_excerpt) = (request.with_removed, !request.within.is_empty());
         let request = Request::Tables { switch, at, within: destinations(request.within) };
         let questions = self.clone();
         self.stream(async move |sender| {
@@ -183,7 +183,7 @@ impl Questions {
                         }
                         for line in rules
                             .into_iter()
-                            .flat_map(|(switch, ops)| base_lines(&network, switch, ops))
+                            .flat_map(|(switch, ops)| base_lines(&network, switch, ops, is_excerpt))
                         {
                             bytes += line.len();
                             response.base.push(line);
@@ -219,9 +219,13 @@ fn is_in_force(network: &Network, switch: SwitchId, op: &Op) -> bool {
     network.has_switch(switch) && vrf.is_none_or(|vrf| network.has_vrf(vrf))
 }
 
-fn base_lines(network: &Network, switch: SwitchId, ops: Vec<Op>) -> Vec<String> {
+/// An excerpt is what a proposal is made from. Its premises have lines of their own, so a reader that can't parse
+/// a new sort of them still gets the rules.
+fn base_lines(network: &Network, switch: SwitchId, ops: Vec<Op>, is_excerpt: bool) -> Vec<String> {
     let line = |ops: &[Op]| json(&Json(network, &Change::new(switch, Seq(0), ops.to_vec())));
-    ops.chunks(OPS_PER_LINE).map(line).collect()
+    let (premises, rules): (Vec<_>, Vec<_>) =
+        ops.into_iter().partition(|op| is_excerpt && op.is_of_a_premise());
+    rules.chunks(OPS_PER_LINE).chain(premises.chunks(OPS_PER_LINE)).map(line).collect()
 }
 
 fn destinations(within: Vec<api::Destination>) -> Vec<Destination> {
@@ -241,4 +245,23 @@ pub(crate) fn check_size(request: &impl prost::Message) -> Result<(), Status> {
 
 pub(crate) fn name(text: String) -> Option<Name> {
     (!text.is_empty()).then(|| text.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use hopcheck_model::json::{parse_base_line, parse_network};
+
+    use super::*;
+
+    #[test]
+    fn no_rule_of_an_excerpt_shares_a_line_with_a_premise() {
+        let network = parse_network(br#"{"switches": [{"name": "a"}], "links": []}"#).unwrap();
+        let line = br#"{"switch": "a", "ops": [
+            {"op": "set_premise", "id": "p", "port": "up1", "state": "up", "why": "dumped"},
+            {"op": "set_filter", "id": "f", "stage": "in", "priority": 1, "match": {}, "action": "deny"}]}"#;
+        let Change { switch, ops, .. } = parse_base_line(&network, line).unwrap();
+        let lines = base_lines(&network, switch, ops.clone(), true);
+        let read = lines.iter().map(|it| parse_base_line(&network, it.as_bytes()).unwrap().ops);
+        assert_eq!(Vec::from_iter(read), [&ops[1..], &ops[..1]]);
+    }
 }

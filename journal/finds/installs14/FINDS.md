@@ -4,14 +4,15 @@ A model tester that wrote none of this code tried debug builds of main, beside a
 
 ## Finds
 
-### 1. A proposal by 0.8.0's command is `safe`, and real packets loop (open)
+### 1. A proposal by 0.8.0's command is `safe`, and real packets loop (mended)
 
 Run `earlier-proposal-loops-but-is-safe.py`. No agent runs, and `agent --propose` deletes a rule that keeps packets from a loop. Each release alone says `unsafe`.
 
 The cluster writes a port's premise with the new field `state`, even one that 0.8.0 imported. 0.8.0 can't parse that line of the switch's tables, and its `routeless_tables` passes over it.
 So it takes the switch to have no filters, and deletes none. If an agent runs, it fails instead, and says wrongly that a change is pending. Its `show` fails with "unknown field".
 
-There was no time for a sure fix. One to try is to send premises on lines of their own. Today's `routeless_tables` also passes over a line that it can't parse, so the next new field will do the same.
+An excerpt of the tables now has its premises on lines of their own, and the script's proposal is `unknown`. Today's command proposes nothing on tables with a line that it can't parse.
+Splitting the lines of whole tables too was tried first. It altered what `show` prints, which the test of stored data caught.
 
 ### 2. Controllers that don't pause are gated again more often (open)
 

@@ -237,12 +237,19 @@ impl Turn<'_> {
             self.prepare().await?;
             let [ops, inverse] = change(self.mirror());
             let Some(verdict) = self.gate(caller, &ops) else { return Ok(None) };
-            let seq = self.decision(verdict).await?;
-            let waited = self.unless_cut_off(self.switch.record.wait(seq)).await?;
-            let Err(stop) = Stop::unless_clear(waited) else {
-                return Ok(Some((seq, inverse)));
+            let stop = match self.decision(verdict).await {
+                Ok(seq) => {
+                    let waited = self.unless_cut_off(self.switch.record.wait(seq)).await?;
+                    let Err(stop) = Stop::unless_clear(waited) else {
+                        return Ok(Some((seq, inverse)));
+                    };
+                    self.undo(seq, &inverse);
+                    stop
+                }
+                // The next try begins with a resync, which takes the change back.
+                Err(stop @ Stop::Overtaken(_)) => stop,
+                Err(stop) => return Err(stop),
             };
-            self.undo(seq, &inverse);
             tries += 1;
             if tries == TRIES {
                 return Err(stop);
