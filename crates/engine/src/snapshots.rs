@@ -114,7 +114,7 @@ impl Engine {
         self.snapshots.0.lock().bytes()
     }
 
-    /// If not, give it no more steps until some of those have ended.
+    /// If not, some of those should be given up.
     pub fn has_room_for_snapshots(&self) -> bool {
         let live = self.snapshots.0.lock();
         live.bytes() <= self.plane.settings.snapshot_bytes + 2 * live.table_bytes

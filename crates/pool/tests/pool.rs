@@ -12,7 +12,6 @@ use hopcheck_pool::{Class, Pool};
 const LEAF: SwitchId = SwitchId(0);
 const EXIT: SwitchId = SwitchId(1);
 const HOSTS: u128 = 200;
-const VERDICT: Class = Class::Verdict { weight: 1 };
 
 fn route(dst: Prefix, action: Action) -> Op {
     Op::SetRoute { vrf: VrfId(0), dst, action }
@@ -54,7 +53,7 @@ fn each_step_is_judged_at_its_own_position_while_later_ones_undo_it() {
     for first in 0..HOSTS {
         let (all, tell) = (first..first + 20, tell.clone());
         let judging = deferred(&mut engine, &hosts(all.clone(), via("down")));
-        pool.judge(judging, VERDICT, move |it| tell.send(it.judgement.kinds()).unwrap());
+        pool.judge(judging, Class::Verdict, move |it| tell.send(it.judgement.kinds()).unwrap());
         engine.apply(&hosts(all, Action::Deliver));
     }
     drop(tell);
@@ -72,12 +71,12 @@ fn a_step_that_the_proof_clears_is_decided_at_once() {
 #[test]
 fn a_verdict_waits_for_no_question_and_no_slow_step() {
     let (pool, (tell, told), end) = (Pool::start(1), mpsc::channel(), Arc::new(Barrier::new(5)));
-    for class in [Class::Question, Class::Rewind, Class::Gate, VERDICT] {
+    for class in [Class::Question, Class::Rewind, Class::Gate, Class::Verdict] {
         let end = end.clone();
         pool.spawn(class, move || _ = end.wait());
     }
     let judging = deferred(&mut engine(), &hosts(0..1, via("down")));
-    pool.judge(judging, VERDICT, move |it| tell.send(it).unwrap());
+    pool.judge(judging, Class::Verdict, move |it| tell.send(it).unwrap());
     assert!(!told.recv().unwrap().judgement.is_safe());
     end.wait();
 }
@@ -92,8 +91,8 @@ fn classes_go_in_their_order_and_in_one_the_least_served() {
     pool.spawn(Class::Question, say("question"));
     pool.spawn(Class::Rewind, say("rewind"));
     pool.spawn(Class::Gate, say("gate"));
-    let steps = [("long", 0..100, 1), ("busy", 100..200, 4), ("short", 200..201, 1)];
-    for (name, numbers, weight) in steps {
+    let steps = [("long", 0..100), ("slow", 100..110), ("short", 200..201)];
+    for (name, numbers) in steps {
         // Each loop is expected, so none ends the search. It takes two halves, or no search would begin.
         let mut step = hosts(numbers, via("down"));
         let routes = step.ops().filter_map(|it| it.1.route());
@@ -106,12 +105,12 @@ fn classes_go_in_their_order_and_in_one_the_least_served() {
         };
         step.expect = routes.flat_map(expect).collect();
         let (judging, say) = (deferred(&mut engine, &step), say(name));
-        pool.judge(judging, Class::Verdict { weight }, move |_| say());
+        pool.judge(judging, Class::Verdict, move |_| say());
     }
     pool.drain();
     assert_eq!(
         Vec::from_iter(told.try_iter()),
-        ["short", "busy", "long", "gate", "rewind", "question"]
+        ["short", "gate", "rewind", "question", "slow", "long"]
     );
 }
 
@@ -122,7 +121,7 @@ fn snapshots_fill_their_room_until_they_are_cancelled() {
         let number = tickets.len() as u128;
         assert!(number < HOSTS, "there is no bound");
         let judging = deferred(&mut engine, &hosts(number..number + 1, via("down")));
-        tickets.push(pool.judge(judging, VERDICT, |_| panic!("it was cancelled")));
+        tickets.push(pool.judge(judging, Class::Verdict, |_| panic!("it was cancelled")));
     }
     assert!(tickets.len() > 10 && pool.run_slice());
     tickets.iter().for_each(|it| it.cancel());

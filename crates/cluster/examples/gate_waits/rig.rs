@@ -209,7 +209,8 @@ impl<'a> Rig<'a> {
         self.base.load(wanted.iter().map(|it| it.range).collect());
         for Assignment { shard, range, .. } in wanted {
             let (pool, clock) = (Pool::inline(), || Duration::from_micros(NOW_US.get()));
-            let host = Host { pool: pool.clone(), clock, wake: Arc::new(|| ()) };
+            let host =
+                Host { room: Default::default(), pool: pool.clone(), clock, wake: Arc::new(|| ()) };
             let mut replica = Replica::new(self.base.engine(range), Position(0), host);
             self.leader.handle_verifier(link, FromVerifier::Replica(shard, replica.follow()));
             let (inbox, core, pool_cores) = Default::default();

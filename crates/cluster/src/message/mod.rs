@@ -11,5 +11,5 @@ pub use hopcheck_messages::*;
 pub use supply::{Need, SUPPLY_SERVICE, Supply};
 pub use verifier::{
     Assignment, Feed, FeedMode, FromReplica, FromVerifier, Judged, News, OpenStep, Question,
-    Report, Response, ToReplica, ToVerifier, Usage, VERIFIER_SERVICE,
+    Report, Response, StepState, ToReplica, ToVerifier, Usage, VERIFIER_SERVICE,
 };

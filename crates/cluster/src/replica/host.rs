@@ -6,12 +6,15 @@ use std::time::Duration;
 use hopcheck_pool::{Pool, Ticket};
 use parking_lot::Mutex;
 
+use super::Room;
+
 /// The time since any fixed moment.
 pub type Clock = fn() -> Duration;
 
 #[derive(Clone)]
 pub struct Host {
     pub pool: Pool,
+    pub room: Room,
     /// It times steps, for operators and to tell which are slow. No verdict depends on it.
     pub clock: Clock,
     /// Called on any thread, once [`Replica::poll_pool`](super::Replica::poll_pool) has something to do.

@@ -33,6 +33,7 @@ mod sign_offs;
 mod slow_steps;
 mod steps;
 mod strain;
+mod trail;
 mod undo;
 mod unseen_holds;
 mod untimed;

@@ -204,19 +204,6 @@ fn a_verdict_that_is_stored_first_waits_for_no_earlier_one_and_outlasts_its_lead
 }
 
 #[test]
-fn the_feed_slows_once_snapshots_hold_all_that_they_may() {
-    let tight = Settings { work_in_order: 0, snapshot_bytes: 1 << 20, ..deferring() };
-    let (mut world, mut ring) = start(6, 2, 1, tight);
-    world.set_pools(0);
-    (0..2000).for_each(|_| world.submit(ring.change()));
-    world.ticks(200);
-    let status = world.leader.status();
-    assert!(status.shards[0].replicas.iter().all(|it| it.lag > Some(1500)), "{status:#?}");
-    world.set_pools(usize::MAX);
-    ring.check(&mut world);
-}
-
-#[test]
 fn deaths_among_open_steps_change_no_verdict() {
     die_among_open_steps(|_| Vec::new());
 }

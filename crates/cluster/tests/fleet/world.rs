@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hopcheck_cluster::message::*;
 use hopcheck_cluster::{
-    Builder, Forked, Host, Leader, LinkId, Output, Replica, Settings, ShardId, reads,
+    Builder, Forked, Host, Leader, LinkId, Output, Replica, Room, Settings, ShardId, TrailNeed,
+    reads,
 };
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Entry, Ledger, LedgerMachine, Placed, Rules};
@@ -49,6 +50,15 @@ pub struct Verifier {
     pub found: Vec<Judgement>,
     /// How many of those answers have a witness that another shard had shown.
     pub spared: usize,
+    /// The most steps that one of its replicas has had open.
+    pub most_open: usize,
+    /// How often a trail has asked for steps, and for tables.
+    pub trails_fed: usize,
+    pub trails_built: usize,
+    /// The chance that the link breaks before each thing that a trail is sent.
+    pub trail_loss: f64,
+    trail_supplies: BTreeMap<ShardId, VecDeque<Supply>>,
+    room: Room,
     /// How busy it says that its machine is.
     pub busy: f32,
     /// Whether it takes feeds more slowly than they come.
@@ -97,6 +107,7 @@ pub struct World {
     pub gated: BTreeSet<Ticket>,
     /// For verifiers that start from now on.
     pub engine: hopcheck_engine::Settings,
+    pub room: Room,
     /// If it is set, what the gate has asked each shard.
     pub rounds: Option<Vec<(ShardId, Trial)>>,
     /// How often a shard's backlog was read from the ledger.
@@ -164,6 +175,7 @@ impl World {
                 search_limit: hopcheck_engine::Settings::default().work_limit,
                 ..Default::default()
             },
+            room: Room::default(),
             rounds: None,
             feeds_read: 0,
             stuck: None,
@@ -214,6 +226,12 @@ impl World {
             judged: Vec::new(),
             found: Vec::new(),
             spared: 0,
+            most_open: 0,
+            trails_fed: 0,
+            trails_built: 0,
+            trail_loss: 0.0,
+            trail_supplies: BTreeMap::new(),
+            room: self.room,
             busy: 0.0,
             is_slow: false,
             question_ticks: 0,
@@ -538,12 +556,12 @@ impl Verifier {
             let response = replica.handle_forked(id, question, tables);
             self.outbox.extend(response.map(|it| FromVerifier::Replica(shard, it)));
         }
-        self.poll_pool(ledger);
+        self.poll_pool(ledger, rng);
         for _ in 0..self.slices_a_tick {
             if !self.pool.run_slice() {
                 break;
             }
-            self.poll_pool(ledger);
+            self.poll_pool(ledger, rng);
         }
         let report = self.report(now_us);
         self.outbox.push_back(FromVerifier::Report(report));
@@ -554,13 +572,16 @@ impl Verifier {
                     let applied = self.applied_lately.remove(&shard).unwrap_or(0);
                     send(replica.usage(self.load + self.load_per_step * applied as f32, 0.5));
                     if replica.is_wasteful() {
-                        *replica = build(ledger, *assignment, self.settings, &self.pool).unwrap();
+                        *replica =
+                            build(ledger, *assignment, self.settings, host(&self.pool, self.room))
+                                .unwrap();
                         self.renewed += 1;
                         send(replica.follow());
                     }
                 }
                 None if rng.random_bool(0.05) => {
-                    *replica = build(ledger, *assignment, self.settings, &self.pool);
+                    *replica =
+                        build(ledger, *assignment, self.settings, host(&self.pool, self.room));
                     replica.iter_mut().for_each(|replica| send(replica.follow()));
                 }
                 _ => {}
@@ -568,12 +589,14 @@ impl Verifier {
         }
     }
 
-    fn poll_pool(&mut self, ledger: &Ledger) {
+    fn poll_pool(&mut self, ledger: &Ledger, rng: &mut ChaCha8Rng) {
         for (&shard, (assignment, replica)) in &mut self.replicas {
             let Some(replica) = replica else { continue };
             replica.poll_rechecked(|it| self.outbox.push_back(FromVerifier::Replica(shard, it)));
-            replica.poll_pool(|message| {
-                if let FromReplica::Judged(Judged { through, exceptions, .. }) = &message {
+            let mut send = |message| {
+                if let FromReplica::Judged(Judged { through, exceptions, open, .. }) = &message
+                    && open.is_empty()
+                {
                     self.judged.push(*through);
                     self.found.extend(exceptions.iter().map(|it| it.1.clone()));
                     let is_foreign = |it: &hopcheck_model::Violation| {
@@ -587,7 +610,25 @@ impl Verifier {
                         .count();
                 }
                 self.outbox.push_back(FromVerifier::Replica(shard, message));
-            });
+            };
+            replica.poll_pool(&mut send);
+            let supplies = self.trail_supplies.entry(shard).or_default();
+            if let Some(TrailNeed { need, .. }) = replica.poll_trail(*assignment, &mut send) {
+                self.trails_fed += usize::from(matches!(need, Need::Steps(..)));
+                self.trails_built += usize::from(matches!(need, Need::TablesAt(..)));
+                supplies.clear();
+                let take = |supply| {
+                    supplies.push_back(supply);
+                    true
+                };
+                reads::supply(ledger, need, take).unwrap();
+            }
+            if replica.awaits_trail_supply() {
+                let is_lost = self.trail_loss > 0.0 && rng.random_bool(self.trail_loss);
+                replica.handle_trail_supply(supplies.pop_front().filter(|_| !is_lost));
+                assert!(replica.poll_trail(*assignment, send).is_none());
+            }
+            self.most_open = self.most_open.max(replica.open_steps());
         }
     }
 
@@ -658,15 +699,14 @@ impl Verifier {
                     self.feeds_stopped += 1;
                     replica.handle_feed(&feed).into_iter().for_each(&mut send);
                 }
-                if replica.is_within(&feed) {
-                    self.stopped.push(ToVerifier::Replica(shard, ToReplica::Feed(feed)));
-                }
+                assert!(!replica.is_within(&feed));
+                self.most_open = self.most_open.max(replica.open_steps());
             }
             ToReplica::Ask { id, question: Question::Try(_), .. } if self.has_a_bug => {
                 send(FromReplica::Respond { id, response: Some(Response::Tried(Tried::default())) })
             }
             ToReplica::Ask { id, at, question } if replica.needs_fork(at, &question) => {
-                let mut fork = replica.fork(host(&self.pool));
+                let mut fork = replica.fork(host(&self.pool, self.room));
                 let tables = loop {
                     match fork.tables_for(&question) {
                         Some(tables) => break tables,
@@ -725,7 +765,7 @@ fn build(
     ledger: &Ledger,
     assignment: Assignment,
     settings: hopcheck_engine::Settings,
-    pool: &Pool,
+    host: Host,
 ) -> Option<Replica> {
     let (mut started, mut next) = (None, Some(Need::Tables(assignment)));
     while let Some(need) = next {
@@ -744,9 +784,9 @@ fn build(
         reads::supply(ledger, need, take).ok()?;
         next = started.as_mut()?.0.next_need(assignment);
     }
-    started.map(|(builder, intents)| builder.finish(intents, host(pool)))
+    started.map(|(builder, intents)| builder.finish(intents, host))
 }
 
-fn host(pool: &Pool) -> Host {
-    Host { pool: pool.clone(), clock: || CLOCK.get(), wake: Arc::new(|| ()) }
+fn host(pool: &Pool, room: Room) -> Host {
+    Host { pool: pool.clone(), room, clock: || CLOCK.get(), wake: Arc::new(|| ()) }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use hopcheck_cluster::message::{Assignment, Need, Response, SUPPLY_SERVICE, Supply};
-use hopcheck_cluster::{Builder, Host, Replica};
+use hopcheck_cluster::{Builder, Host, Replica, Room};
 use hopcheck_engine::Engine;
 use hopcheck_faults::sweep::{Snapshot, Supplier, Sweep, Unsupplied};
 use hopcheck_ledger::Setup;
@@ -18,7 +18,7 @@ use hopcheck_net::{Link, Node, Transport};
 use hopcheck_pool::Pool;
 use hopcheck_uplink::Directory;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
 /// A log node that is working says so several times in this long.
@@ -73,7 +73,8 @@ impl Fetcher {
 
     pub fn host(&self) -> Host {
         let (pool, bell) = (self.pool.clone(), self.bell.clone());
-        Host { pool, clock: super::metrics::uptime, wake: Arc::new(move || bell.notify_one()) }
+        let (room, clock) = (Room::default(), super::metrics::uptime);
+        Host { pool, room, clock, wake: Arc::new(move || bell.notify_one()) }
     }
 
     pub async fn build(&self, assignment: Assignment) -> Option<Replica> {
@@ -106,6 +107,31 @@ impl Fetcher {
         }
         // To be asked the same again would be no use if its history has gone.
         Some(Response::Failed(reason))
+    }
+
+    /// Passes on what one node has for a need, and then `None`. Each of the `failures` so far passes a node over.
+    pub async fn relay(
+        &self,
+        assignment: Assignment,
+        need: Need,
+        failures: usize,
+        to: mpsc::Sender<Option<Supply>>,
+    ) {
+        if failures > 0 {
+            sleep(PAUSE).await;
+        }
+        let nodes = self.followers_first(assignment);
+        let node = nodes.iter().cycle().nth(failures % nodes.len().max(1));
+        let relay = async {
+            let mut link = self.ask(node?, need).await.ok()?;
+            loop {
+                to.send(Some(self.next(&mut link).await.ok()?)).await.ok()?;
+                self.bell.notify_one();
+            }
+        };
+        let _: Option<()> = relay.await;
+        drop(to.send(None).await);
+        self.bell.notify_one();
     }
 
     /// Gives a replica that has stopped the tables that it lacks. Says whether it had to be built again
@@ -236,11 +262,6 @@ impl Fetcher {
                 Supply::Feed(mut feed) => {
                     feed.through = feed.through.min(*until.end());
                     replica.handle_feed(&feed);
-                    while replica.is_within(&feed) && !replica.is_lacking() {
-                        self.await_pool().await;
-                        replica.poll_pool(drop);
-                        replica.handle_feed(&feed);
-                    }
                 }
                 Supply::Gone => return Ok(CaughtUp::TooFarBehind),
                 Supply::Done => break,

@@ -43,8 +43,13 @@ impl Answers {
         self.exceptions.extract_if(..=stored, |_, _| true).for_each(drop);
     }
 
-    pub fn first_owed(&self) -> Option<Position> {
-        self.owed.front().copied()
+    /// In order.
+    pub fn owed(&self) -> impl Iterator<Item = Position> {
+        self.owed.iter().copied()
+    }
+
+    pub fn first_owed_after(&self, after: Position) -> Option<Position> {
+        self.owed.get(self.owed.partition_point(|&owed| owed <= after)).copied()
     }
 
     pub fn owes(&self, position: Position) -> bool {
@@ -63,15 +68,15 @@ impl Answers {
         after: Position,
         through: Position,
     ) -> Option<Vec<(Position, Judgement)>> {
-        let next_owed = self.owed.get(self.owed.partition_point(|&owed| owed <= after));
-        let is_answered = after >= self.unasked_through && next_owed.is_none_or(|&it| it > through);
+        let next_owed = self.first_owed_after(after);
+        let is_answered = after >= self.unasked_through && next_owed.is_none_or(|it| it > through);
         let exceptions = || self.exceptions.range(after.next()..through.next());
         is_answered.then(|| exceptions().map(|(&position, it)| (position, it.clone())).collect())
     }
 
     /// Passes on the answers that no other replica has given yet. `None` is safe.
     pub fn take(&mut self, judged: Judged, mut answer: impl FnMut(Position, Option<Judgement>)) {
-        let Judged { after, through, exceptions, open } = judged;
+        let Judged { after, through, exceptions, open, .. } = judged;
         let mut exceptions = exceptions.into_iter().peekable();
         let start = self.owed.partition_point(|&owed| owed <= after);
         let end = self.owed.partition_point(|&owed| owed <= through).max(start);

@@ -80,7 +80,7 @@ impl Shard {
         let mut feed = Feed {
             after: cursor.sent,
             through: limit,
-            stored: marks.stored,
+            stored: self.stored,
             floor: marks.floor,
             mode: FeedMode::StandBy,
             steps: Bytes::new(),
@@ -167,7 +167,7 @@ mod tests {
             let mut shard = shard();
             assert!(feed(&mut shard, 0).is_empty());
             let (after, through) = (Position(0), Position(stop));
-            let judged = Judged { after, through, exceptions: Vec::new(), open: Vec::new() };
+            let judged = Judged { after, through, ..Judged::default() };
             shard.cursor_mut(0).note_judged(&judged, 0);
             shard.answers.take(judged, |_, _| {});
 

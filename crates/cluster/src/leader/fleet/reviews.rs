@@ -133,7 +133,7 @@ impl Fleet {
             (cursor.is_well || asked.is_empty()).then_some((!cursor.is_well, !suits, place))
         };
         let Some((.., place)) = replicas.iter().enumerate().filter_map(rank).min() else { return };
-        let (marks, shard) = (self.marks_to_tell(), &mut self.shards[index]);
+        let (marks, shard) = (self.marks, &mut self.shards[index]);
         asked.push((shard.replicas[place].verifier.clone(), shard.cursor_mut(place).link));
         let question = (wire_id, self.marks.committed, Question::Review(review.clone()));
         shard.cursor_mut(place).questions.push_back(question);
