@@ -130,7 +130,7 @@ fn upset_a_backlog(seed: u64, has_rewrites: bool) -> [usize; 4] {
             counts[1] += std::mem::take(&mut verifier.trails_built);
             assert!(verifier.most_open <= 2 * (TINY.kept + TINY.tried + TINY.replayed));
         }
-        if (is_moving || !is_calm) && world.rng.random_bool(0.01) {
+        if (is_moving || !is_calm) && world.rng.random_bool(0.02) {
             counts[3] += usize::from(status.lag > 20);
             upset(&mut world);
         }
@@ -143,7 +143,7 @@ fn upset_a_backlog(seed: u64, has_rewrites: bool) -> [usize; 4] {
 }
 
 fn upset_backlogs(has_rewrites: bool) {
-    let seeds = 0..std::env::var("HOPCHECK_SEEDS").map_or(6, |it| it.parse().unwrap());
+    let seeds = 0..std::env::var("HOPCHECK_SEEDS").map_or(8, |it| it.parse().unwrap());
     let add = |all: [usize; 4], own: [usize; 4]| std::array::from_fn(|it| all[it] + own[it]);
     let counts = seeds.map(|seed| upset_a_backlog(seed, has_rewrites)).fold([0; 4], add);
     assert!(counts.iter().all(|&it| it >= 10), "{counts:?}");

@@ -101,7 +101,7 @@ impl Shard {
         let mut due = Vec::new();
         for position in self.answers.owed().take_while(|&it| it <= reached) {
             let open = || up.iter().filter_map(|it| it.open.get(&position));
-            let is_to_come = |it: &&Cursor| it.answered < position && it.will_judge(position);
+            let is_to_come = |it: &&Cursor| it.answered < position && position <= it.judges_through;
             let may_be_parked = match open().find(|it| it.is_running) {
                 Some(running) if now_us >= running.since_us + OVERDUE_US => continue,
                 Some(_) => true,
