@@ -261,6 +261,7 @@ fn feed(ledger: &Ledger, scope: &Scope, targets: &Targets, after: Position) -> R
         after,
         through,
         stored,
+        settled: Position(0),
         floor: Position(0),
         mode: FeedMode::StandBy,
         steps: steps.into(),

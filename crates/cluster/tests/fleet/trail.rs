@@ -123,7 +123,7 @@ fn upset_a_backlog(seed: u64, has_rewrites: bool) -> [usize; 4] {
         let is_moving = status.shards.iter().any(|it| it.state != "serving");
         counts[2] += usize::from(status.shards.iter().any(|it| it.state == "retiring"));
         for verifier in world.verifiers.values_mut().filter(|_| tick % 10 == 0) {
-            let slices = [0, 20, 500][world.rng.random_range(0..3)];
+            let slices = [0, 0, 10, 50][world.rng.random_range(0..4)];
             verifier.slices_a_tick = if is_calm && !is_moving { usize::MAX } else { slices };
             (verifier.load, verifier.trail_loss) = (0.9, 0.05);
             counts[0] += std::mem::take(&mut verifier.trails_fed);
@@ -133,6 +133,14 @@ fn upset_a_backlog(seed: u64, has_rewrites: bool) -> [usize; 4] {
         if (is_moving || !is_calm) && world.rng.random_bool(0.02) {
             counts[3] += usize::from(status.lag > 20);
             upset(&mut world);
+        }
+        // Its partner has given up its fork by then.
+        if tick % 800 == 799 {
+            world.set_pools(0);
+            world.ticks(400);
+            let busiest = world.verifiers.iter().max_by_key(|it| it.1.pool.jobs());
+            let name = busiest.map_or("a".into(), |it| it.0.to_string());
+            world.start_verifier(&name, &name);
         }
         world.tick();
     }

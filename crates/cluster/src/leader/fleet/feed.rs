@@ -81,6 +81,11 @@ impl Shard {
             after: cursor.sent,
             through: limit,
             stored: self.stored,
+            settled: self
+                .answers
+                .owed()
+                .next()
+                .map_or(self.stored, |it| self.stored.min(Position(it.0 - 1))),
             floor: marks.floor,
             mode: FeedMode::StandBy,
             steps: Bytes::new(),
