@@ -57,8 +57,8 @@ struct Runner {
 
 enum Tables {
     None(Settings),
-    Building(Settings, Builder, Arc<[Intent]>),
-    Whole(Replica),
+    Building(Settings, Box<Builder>, Arc<[Intent]>),
+    Whole(Box<Replica>),
 }
 
 enum Next {
@@ -70,7 +70,7 @@ enum Next {
 
 impl Trail {
     pub fn from_fork(host: Host, fork: Replica) -> Self {
-        Self::new(host, fork.through, Tables::Whole(fork))
+        Self::new(host, fork.through, Tables::Whole(fork.into()))
     }
 
     /// One whose tables have yet to be fetched, as they were at this position or a later one.
@@ -175,7 +175,7 @@ impl Runner {
             (&mut Tables::None(settings), Some(Supply::Start(at, setup))) => {
                 let Setup { network, intents, .. } = setup;
                 let engine = Engine::with_settings(network, assignment.range.into(), settings);
-                self.tables = Tables::Building(settings, Builder::new(engine, at), intents);
+                self.tables = Tables::Building(settings, Builder::new(engine, at).into(), intents);
             }
             (Tables::Building(_, builder, _), Some(Supply::Rules(rules))) => {
                 builder.handle_rules(&rules)
@@ -186,7 +186,7 @@ impl Runner {
                     && let Tables::Building(_, builder, intents) =
                         std::mem::replace(&mut self.tables, Tables::None(settings))
                 {
-                    self.tables = Tables::Whole(builder.finish(intents, self.host.clone()));
+                    self.tables = Tables::Whole(builder.finish(intents, self.host.clone()).into());
                 }
                 (self.next, self.was_supplied) = (Next::Ask(need), true);
             }
