@@ -180,8 +180,11 @@ impl Replica {
         }
     }
 
-    /// The next leader hasn't had the answers so far.
+    /// The next leader hasn't had the answers so far, and takes a replica with no trail to be dealt nothing.
     pub(super) fn forget_dealt_answers(&mut self) {
+        if self.backlog.trail.is_none() {
+            self.handle_dealt(&[]);
+        }
         self.backlog.begun.retain(|&it| self.open.contains(it));
     }
 
