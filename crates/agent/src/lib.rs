@@ -140,7 +140,7 @@ async fn report(
         let lineage = client.lineage().await?;
         let own = (settings.switch.as_str(), met.0.clone());
         let latest = record::latest_changes(client, own, met.1, settings.install_within).await;
-        let recorded = record::routeless_tables(client, &settings.switch, &met.0).await;
+        let recorded = record::routeless_tables(client, &settings.switch, &met.0).await.readable();
         let stale_us = record::unseen_since_us(client, &settings.switch, &met.3).await;
         anyhow::Ok((met, (lineage, latest, recorded), stale_us))
     };
@@ -170,6 +170,7 @@ async fn report(
     let (hear, mut events) = mpsc::unbounded_channel();
     let options = SessionOptions {
         acks: true,
+        release: Some(hopcheck_client::USUAL_RELEASE),
         own_connection: Some(switch.index()),
         ..SessionOptions::default()
     };
@@ -273,6 +274,7 @@ async fn report(
                     reporter.handle_recorded(id);
                     tell(&verdict)?;
                 }
+                Event::Settled { verdict, .. } => tell(&verdict)?,
                 Event::Held { id, .. } => {
                     // The log may have lost the reports before it.
                     if !held.replace(id).is_some_and(|it| reporter.is_under_way(it)) {
