@@ -26,6 +26,7 @@ pub(crate) async fn answer(
         sending,
         ungated,
         will_confirm,
+        waited_us,
         release_ms,
     } = options;
     let has_steps = !atomic && steps::begin(&changes);
@@ -44,10 +45,11 @@ pub(crate) async fn answer(
     let worker = peer.worker.clone();
     let responses = if has_steps {
         let response = |it| Ok(Response { verdicts: vec![it], rest: SubmitResponse::default() });
-        let verdicts = stream::once(steps::verdicts(worker, settings, changes, 0));
+        let verdicts = stream::once(steps::verdicts(worker, settings, changes, (0, waited_us)));
         verdicts.map_ok(move |all| stream::iter(all).map(response)).try_flatten().boxed()
     } else {
-        let file = stream::iter([Ok(SubmitRequest { changes, ..SubmitRequest::default() })]);
+        let file =
+            stream::iter([Ok(SubmitRequest { changes, waited_us, ..SubmitRequest::default() })]);
         call::answer(worker, settings, file).boxed()
     };
     Ok(peer.upload.until_read(call::encode(responses)).boxed())

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
+use hopcheck_model::{Family, Switch, SwitchId, TunnelEnd};
 use hopcheck_model::{Interface as Declared, InterfaceAddress, Name, Network, Port, Prefix, Role};
-use hopcheck_model::{Switch, SwitchId, TunnelEnd};
 
 use super::DECAP_LINK;
 use super::outer_headers::OuterHeaders;
@@ -62,8 +62,9 @@ const UNANSWERED: &str = " (is not answered for)";
 const EARLIER_UNANSWERED: &str = " (has no local route)";
 /// With a prefix that holds all the destinations which ECMP sends by the port or another way.
 const SHARES: &str = " (shares ";
-/// With the prefix of a default route that leaves the network by the port.
-const EXIT_FOR: &str = " (exit for ";
+/// For a port by which a default route leaves the network.
+const EXITS: [(Family, &str); 2] =
+    [(Family::V4, " (exit for IPv4)"), (Family::V6, " (exit for IPv6)")];
 
 /// A tunnel's end, as a sender sees it.
 pub(super) struct FarEnd {
@@ -224,10 +225,11 @@ impl Directory {
                 && self.role(&switch.name, it) != Role::Management
                 && !is_named_for_containers(&it.name)
         }));
-        let exits = remarks(all, EXIT_FOR).filter(|own| edges.iter().any(|it| it.name == own.0));
+        let exits =
+            EXITS.iter().filter(|own| edges.iter().any(|it| has_remark(all, &it.name, own.1)));
         let subnets = edges.iter().flat_map(|it| &it.addresses).map(|it| it.subnet());
         let subnets = subnets.filter(|&it| is_forwarded(it) && !is_host(it));
-        subnets.chain(exits.filter_map(|it| it.1.parse().ok())).collect()
+        subnets.chain(exits.map(|it| Prefix::all(it.0))).collect()
     }
 
     pub(super) fn answerers(&self) -> &Answerers {
@@ -408,8 +410,10 @@ impl Device {
         all.extend(
             shares.map(|((port, _), dst)| remark(format!("{port}{SHARES}{dst})"), DEFAULT_VRF)),
         );
-        let exits = self.exits(switch);
-        all.extend(exits.map(|(port, dst)| remark(format!("{port}{EXIT_FOR}{dst})"), DEFAULT_VRF)));
+        for (port, dst) in self.exits(switch) {
+            let marks = EXITS.iter().filter(|it| it.0 == dst.family());
+            all.extend(marks.map(|(_, mark)| remark(format!("{port}{mark}"), DEFAULT_VRF)));
+        }
         let arp_sources = self.arp_sources();
         for (name, port) in self.ports().filter(|(_, it)| it.part_of.is_none()) {
             let made = BTreeSet::from_iter(port.addresses.iter().filter_map(|it| mac_in(it.ip)));
