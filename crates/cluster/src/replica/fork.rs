@@ -78,6 +78,7 @@ impl Replica {
         // A rewind can reach back past a stamped step, to those that the history lacks.
         if is_fed && at.next() == *position && stamp.is_none() {
             followed_early.retain(|&it| fed.follows(it));
+            self.reproof.end();
             (self.engine, self.ahead) = (engine, Ahead::default());
             self.followed_early = followed_early;
         }

@@ -224,6 +224,8 @@ impl Runner {
         else {
             return Vec::new();
         };
+        // It holds up no fresh step, and its searches gain more by a good proof than that costs.
+        fork.engine.set_postponing(false);
         let (mut replayed, mut opened) = (Vec::new(), 0);
         for _ in 0..STRIDE {
             let Some(&next) = wanted.get(replayed.len()) else { break };

@@ -2,7 +2,7 @@
 
 use hopcheck_cluster::Room;
 use hopcheck_engine::Settings;
-use hopcheck_model::{Change, Kind, Op};
+use hopcheck_model::{Change, Expect, Kind, Match, Op};
 use rand::Rng;
 
 use crate::gate_queue::route;
@@ -12,11 +12,20 @@ use crate::{THREE, upset};
 
 const TINY: Room = Room { kept: 1, tried: 2, wide: 1, replayed: 2 };
 
+/// Every step is left to the pool, and some take many slices.
 fn start(seed: u64, verifiers: usize, shards: Option<usize>, room: Room) -> (World, Ring) {
+    start_with(seed, verifiers, shards, (Settings { work_in_order: 0, ..Settings::tiny() }, room))
+}
+
+fn start_with(
+    seed: u64,
+    verifiers: usize,
+    shards: Option<usize>,
+    limits: (Settings, Room),
+) -> (World, Ring) {
     let ring = Ring::new(seed);
     let mut world = World::new(seed, ring.network.clone(), shards);
-    // Every step is left to the pool, and some take many slices.
-    (world.engine, world.room) = (Settings { work_in_order: 0, ..Settings::tiny() }, room);
+    (world.engine, world.room) = limits;
     THREE[..verifiers].iter().for_each(|(name, machine)| world.start_verifier(name, machine));
     world.load(&ring.base);
     world.run_until("it is redundant", |it| it.leader.status().redundant);
@@ -165,4 +174,37 @@ fn deaths_and_new_cuts_in_a_backlog_change_no_verdict() {
 #[test]
 fn nor_beside_rewrites_into_other_shards() {
     upset_backlogs(true);
+}
+
+/// Gated steps are applied ahead of their positions, and rewrites bring tables that no step has.
+#[test]
+fn nor_does_a_fork_that_proves_afresh_and_takes_the_engines_place() {
+    let mut reproved = 0;
+    for seed in 0..std::env::var("HOPCHECK_SEEDS").map_or(12, |it| it.parse().unwrap()) {
+        println!("seed {seed}");
+        let engine = Settings { reproved_in_order: 0, ..Settings::tiny() };
+        let (mut world, mut ring) = start_with(seed, 3, Some(3), (engine, Room::default()));
+        for tick in 0..600 {
+            for _ in 0..world.rng.random_range(0..if tick % 100 < 10 { 30 } else { 3 }) {
+                let is_rewrite = seed % 2 == 1 && world.rng.random_bool(0.01);
+                let change =
+                    if is_rewrite { rewrite(&mut world, &mut ring) } else { ring.change_among(64) };
+                if seed % 3 == 0 && world.rng.random_bool(0.3) {
+                    let expect = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent]
+                        .map(|kind| Expect { kind, matching: Match::ANY, intent: None });
+                    world.submit_if_safe(Change { expect: expect.into(), ..change });
+                } else {
+                    world.submit(change);
+                }
+            }
+            for verifier in world.verifiers.values_mut().filter(|_| tick % 10 == 0) {
+                verifier.slices_a_tick = [0, 2000, 2000][world.rng.random_range(0..3)];
+            }
+            world.tick();
+        }
+        world.set_pools(usize::MAX);
+        ring.check(&mut world);
+        reproved += sum(&world, |it| it.reproved);
+    }
+    assert!(reproved > 500, "{reproved}");
 }

@@ -55,6 +55,8 @@ pub struct Verifier {
     /// How often a trail has asked for steps, and for tables.
     pub trails_fed: usize,
     pub trails_built: usize,
+    /// How often a fork has brought a replica all the re-proofs that it had postponed.
+    pub reproved: usize,
     /// The chance that the link breaks before each thing that a trail is sent.
     pub trail_loss: f64,
     trail_supplies: BTreeMap<ShardId, VecDeque<Supply>>,
@@ -229,6 +231,7 @@ impl World {
             most_open: 0,
             trails_fed: 0,
             trails_built: 0,
+            reproved: 0,
             trail_loss: 0.0,
             trail_supplies: BTreeMap::new(),
             room: self.room,
@@ -611,7 +614,9 @@ impl Verifier {
                 }
                 self.outbox.push_back(FromVerifier::Replica(shard, message));
             };
+            let had_postponed = replica.has_postponed();
             replica.poll_pool(&mut send);
+            self.reproved += usize::from(had_postponed && !replica.has_postponed());
             let supplies = self.trail_supplies.entry(shard).or_default();
             if let Some(TrailNeed { need, .. }) = replica.poll_trail(*assignment, &mut send) {
                 self.trails_fed += usize::from(matches!(need, Need::Steps(..)));
