@@ -3,23 +3,31 @@
 //! A finding is *meant* if an excused root cause has a part in it. A site stays excused, or comes to
 //! be, while all its findings were meant before the step, and none of its causes stood unexcused. If
 //! the step expects it, its findings may be new.
+//!
+//! A class is walked from all starts, unless one of these gives the same answer for less:
+//!
+//! | if | then |
+//! |---|---|
+//! | The sites that matter have few switches upstream, and share no finding with others | Only those are walked |
+//! | The step leads nothing new to an excused site, and alters no delivery | The excuses stay as they are |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::slice::from_ref;
 
+use hopcheck_core::Cause;
 use hopcheck_model::{End, Expect, Key, KeyRange, Kind, Name, Op, Row, Scope, Step, SwitchId};
 
-use super::extents::{Extent, matches_of, outside, own_ranges};
+use super::extents::{Extent, matches_of, own_ranges};
 use super::local;
 use super::sites::{Mark, Marks, Root, Roots, Site};
+use super::vicinity::{Shift, States, is_isolated, switch_of, upstream};
 use crate::Engine;
-use crate::area::{Area, areas, clip_to};
+use crate::area::{Area, areas, changed_switches, clip_to};
 use crate::budget::Job;
-use crate::overlay::rewriters;
 use crate::sets::{Bdd, MatchExcept, Set};
 use crate::store::{Plane, Side};
-use crate::walk::{Class, Comparison, Finding, Upstream, Walker};
+use crate::walk::{Class, Comparison, Finding, Walker};
 
 /// Some headers for which the causes at a site are excused.
 pub trait Excused {
@@ -41,8 +49,10 @@ pub struct Carry<'a, E> {
     /// findings of entries which a mistake keeps from coming to them.
     pub forgiving: &'a [usize],
     pub part: &'a Scope,
-    /// If only one site matters, just the switches upstream of it are walked.
-    pub only: Option<&'a Site>,
+    /// Where the step is known to bring no dead end, and the caller has no need to hear of an overlap or an heir.
+    pub lapsed: &'a Scope,
+    /// False if the step is known to bring no finding of an intent.
+    pub may_break_intents: bool,
 }
 
 /// The root causes that stand at a site.
@@ -72,9 +82,7 @@ impl SiteCauses {
 pub struct Carried {
     /// The destinations that the step may bear on, in the part or not.
     pub touched: Scope,
-    /// Those of the part for which the visits ran out, and those past the limits on work. Nothing is
-    /// said of either.
-    pub left: Scope,
+    /// Those of the part that are past the limits on work. Nothing is said of them.
     pub too_complex: Scope,
     /// Where a mistake has joined an excused cause, or taken over one of its findings.
     pub overlapped: Scope,
@@ -104,18 +112,12 @@ struct Outcomes {
 }
 
 impl Engine {
-    /// Applies a step. Each class that it may bear on is walked, and takes one of the `visits` for each
-    /// vertex.
-    pub fn apply_carrying(
-        &mut self,
-        step: &Step,
-        carry: &Carry<impl Excused>,
-        visits: &mut usize,
-    ) -> Carried {
+    /// Applies a step, and says what becomes of the excuses in each class that it may bear on.
+    pub fn apply_carrying(&mut self, step: &Step, carry: &Carry<impl Excused>) -> Carried {
         let shutting = step.ops().filter(|it| matches!(it.1, Op::SetPort { up: false, .. }));
         let walk = Walk { carry, shutting: shutting.map(|it| it.0).collect() };
         self.across(step, |plane, walker| {
-            Job::Audit.run(plane, walker, |plane, walker| walk.across(plane, walker, visits))
+            Job::Audit.run(plane, walker, |plane, walker| walk.across(plane, walker))
         })
     }
 }
@@ -127,29 +129,25 @@ struct Walk<'a, E> {
 }
 
 impl<E: Excused> Walk<'_, E> {
-    fn across(&self, plane: &Plane, walker: &mut Walker, visits: &mut usize) -> Carried {
+    fn across(&self, plane: &Plane, walker: &mut Walker) -> Carried {
         let areas = areas(plane);
         let touched =
             Scope::from_iter(areas.iter().flat_map(|it| plane.scope().within(it.dest.range())));
         let part =
             Scope::from_iter(touched.ranges().iter().flat_map(|&it| self.carry.part.within(it)));
         let areas = clip_to(&part, areas).into_iter().map(|it| Area { focus: None, ..it });
-        let [mut walked, mut too_complex, mut overlapped, mut beside]: [Vec<KeyRange>; 4] =
-            Default::default();
+        let [mut too_complex, mut overlapped, mut beside]: [Vec<KeyRange>; 3] = Default::default();
+        let states = &mut States::default();
         let mut found = BTreeMap::<Outcome, (Vec<KeyRange>, BTreeMap<_, Vec<KeyRange>>)>::new();
         for class in areas.flat_map(|it| it.classes(plane)) {
-            if *visits == 0 || plane.budget.is_spent() {
-                break;
-            }
             let own = own_ranges(plane, class.dest).into_iter();
             let own = Scope::from_iter(own.flat_map(|it| part.within(it)));
-            walked.extend(own.ranges());
             // What is excused in a removed VRF waits for that to be back.
             if own.ranges().is_empty() || !plane.network().has_vrf(class.dest.vrf) {
                 continue;
             }
             let outcomes = walker.within_limits(plane, |walker| {
-                let mut outcomes = self.in_class(walker, (&class, &own), visits);
+                let mut outcomes = self.in_class(walker, (&class, &own), states);
                 let in_matches = |(outcome, set)| {
                     Some((outcome, matches_of(&mut walker.bdd, set, class.dest.prefix)?))
                 };
@@ -175,17 +173,10 @@ impl<E: Excused> Walk<'_, E> {
                 }
             }
         }
-        let [walked, too_complex, overlapped, beside_a_mistake] =
-            [walked, too_complex, overlapped, beside].map(Scope::from_iter);
-        let left = without(&part, &walked);
-        let mut carried = Carried {
-            touched,
-            left,
-            too_complex,
-            overlapped,
-            beside_a_mistake,
-            ..Carried::default()
-        };
+        let [too_complex, overlapped, beside_a_mistake] =
+            [too_complex, overlapped, beside].map(Scope::from_iter);
+        let mut carried =
+            Carried { touched, too_complex, overlapped, beside_a_mistake, ..Carried::default() };
         for (outcome, (classes, extent)) in found {
             let extent =
                 extent.into_iter().map(|(fields, it)| (fields, Scope::from_iter(it))).collect();
@@ -204,7 +195,7 @@ impl<E: Excused> Walk<'_, E> {
         &self,
         walker: &mut Walker,
         (class, own): (&Class, &Scope),
-        visits: &mut usize,
+        states: &mut States,
     ) -> Outcomes {
         let excused = self
             .carry
@@ -222,53 +213,148 @@ impl<E: Excused> Walk<'_, E> {
                 _ => _ = topics.insert((*kind, None)),
             }
         }
-        topics.retain(|it| self.carry.only.is_none_or(|own| own.topic() == *it));
-        if topics.is_empty() {
-            return Outcomes::default();
+        let (intents, others): (Vec<_>, Vec<_>) = topics.into_iter().partition(|it| it.1.is_some());
+        let mut outcomes = Outcomes::default();
+        if !others.is_empty() {
+            let (work, all) = ((class, &excused[..], &others[..]), class.plane.tables.switch_ids());
+            outcomes = (self.nearby(walker, work, own, states))
+                .or_else(|| self.walk(walker, work, &Vec::from_iter(all), |_, _| true))
+                .expect("any root will do");
         }
-        let (switches, mut outcomes) = (self.starts(walker, class), Outcomes::default());
-        let comparison = Comparison::new(walker, class, &switches);
-        let work = switches.len()
-            + comparison.sides.before.graph.len()
-            + comparison.sides.after.graph.len();
-        *visits = visits.saturating_sub(work.max(1));
-        for topic in topics {
-            let own = excused.iter().filter(|it| self.carry.excuses[it.0].site().topic() == topic);
-            let [before, after] =
-                Side::BOTH.map(|side| Roots::new(walker, (&comparison, side), topic));
-            let case = Case {
-                carry: self.carry,
-                shutting: &self.shutting,
-                comparison: &comparison,
-                topic,
-                excused: own.copied().collect(),
-            };
-            case.decide(walker, [&before, &after], &mut outcomes);
+        // An intent names its own entries.
+        if !intents.is_empty() && self.carry.may_break_intents {
+            let comparison = Comparison::new(walker, class, &[]);
+            for topic in intents {
+                let [before, after] =
+                    Side::BOTH.map(|side| Roots::new(walker, (&comparison, side), topic));
+                self.case(&comparison, topic, &excused).decide(
+                    walker,
+                    [&before, &after],
+                    &mut outcomes,
+                );
+            }
         }
         outcomes
     }
 
-    /// The switches whose starts matter.
-    fn starts(&self, walker: &mut Walker, class: &Class) -> Vec<SwitchId> {
-        let Some(Site::Loss(name) | Site::Deny(name)) = self.carry.only else {
-            return class.plane.tables.switch_ids().collect();
+    /// From the starts of some switches. `None` if that meets a root which doesn't fit.
+    fn walk(
+        &self,
+        walker: &mut Walker,
+        (class, excused, topics): Work,
+        switches: &[SwitchId],
+        fits: impl Fn(Side, &Root) -> bool,
+    ) -> Option<Outcomes> {
+        let (comparison, mut outcomes) =
+            (Comparison::new(walker, class, switches), Outcomes::default());
+        for &topic in topics {
+            let roots @ [before, after] =
+                &Side::BOTH.map(|side| Roots::new(walker, (&comparison, side), topic));
+            zip(Side::BOTH, roots)
+                .all(|(side, own)| own.all.iter().all(|it| fits(side, it)))
+                .then_some(())?;
+            self.case(&comparison, topic, excused).decide(walker, [before, after], &mut outcomes);
+        }
+        Some(outcomes)
+    }
+
+    fn case<'a>(
+        &'a self,
+        comparison: &'a Comparison,
+        topic: Topic<'a>,
+        excused: &[(usize, Set)],
+    ) -> Case<'a, E> {
+        let own = excused.iter().filter(|it| self.carry.excuses[it.0].site().topic() == topic);
+        let (carry, shutting) = (self.carry, &self.shutting);
+        Case { carry, shutting, comparison, topic, excused: own.copied().collect() }
+    }
+
+    /// The outcomes, if they can be had without a walk from all starts.
+    fn nearby(
+        &self,
+        walker: &mut Walker,
+        work @ (class, excused, topics): Work,
+        own: &Scope,
+        states: &mut States,
+    ) -> Option<Outcomes> {
+        // What is forgiven depends on mistakes anywhere.
+        self.carry.forgiving.is_empty().then_some(())?;
+        let (network, has) = (class.plane.network(), |kind| topics.contains(&(kind, None)));
+        let is_expected = |kind| self.carry.expects.iter().any(|it| it.kind == kind);
+        let (mut shift, mut expected) = (None, Vec::new());
+        if topics.iter().any(|it| is_expected(it.0)) {
+            let own = shift.insert(Shift::of(walker, class, states)?);
+            (!(own.has_a_loop && is_expected(Kind::Loop))).then_some(())?;
+            expected.extend(own.gaining.iter().filter(|it| is_expected(it.kind())).map(switch_of));
+            expected.extend(own.delivering.iter().filter(|_| is_expected(Kind::Inconsistent)));
+        }
+        let sites = Vec::from_iter(excused.iter().map(|it| self.carry.excuses[it.0].site()));
+        let switches = sites.iter().filter(|it| it.topic().1.is_none());
+        let switches = Vec::from_iter(switches.map(|it| network.switch_id(it.switch()?)));
+        if switches.iter().all(Option::is_some)
+            && let Some(near) =
+                upstream(walker, class, switches.iter().flatten().chain(&expected).copied())
+            && let Some(outcomes) = self.walk_upstream(walker, work, &near)
+        {
+            return Some(outcomes);
+        }
+
+        expected.is_empty().then_some(())?;
+        let shift = shift.or_else(|| Shift::of(walker, class, states))?;
+        let is_excused = |switch| switches.contains(&Some(switch));
+        let is_lapsed =
+            Scope::from_iter(own.ranges().iter().flat_map(|&it| self.carry.lapsed.within(it)))
+                == *own;
+        let matters = |it: &Cause| match it.kind() {
+            Kind::BlackHole => has(Kind::BlackHole) && (!is_lapsed || is_excused(switch_of(it))),
+            kind => has(kind),
         };
-        // The search follows only the class's own routes, but rewritten packets may come to the site by others.
-        let mut ends = rewriters(class);
-        let site = class.plane.network().switch_id(name).filter(|it| !ends.contains(it));
-        ends.extend(site);
-        let mut upstream = Upstream::of(&ends);
-        upstream.extend(walker, class, usize::MAX - 1);
-        upstream.switches
+        // An excuse for a dead end lasts only as long as that does, which no other excuse's site shows.
+        let may_end =
+            |it: &Cause| it.kind() == Kind::Inconsistent || sites.contains(&&Site::DeadEnd);
+        let is_inert = shift.delivering.is_empty()
+            && !shift.delivers_less
+            && !(shift.has_a_loop && has(Kind::Loop))
+            && !shift.gaining.iter().any(matters)
+            && !shift.losing.iter().any(|it| may_end(it) && matters(it))
+            && !changed_switches(class).into_iter().any(is_excused);
+        is_inert.then(Outcomes::default)
+    }
+
+    /// `None` unless all the findings that bear on the outcomes are those of these switches and their entries.
+    fn walk_upstream(
+        &self,
+        walker: &mut Walker,
+        work @ (class, ..): Work,
+        near: &BTreeSet<SwitchId>,
+    ) -> Option<Outcomes> {
+        // All roots share the finding `dead end`.
+        let fits = |side, root: &Root| match root.switches.iter().all(|it| near.contains(it)) {
+            true => get(&root.marks, &Mark::Other(Finding::DeadEnd)).is_empty(),
+            false => side == Side::Before,
+        };
+        let outcomes = self.walk(walker, work, &Vec::from_iter(near.iter().copied()), fits)?;
+        // A mistake anywhere may be keeping entries from a new cause, unless none can come to it.
+        let view = class.plane.view(Side::After);
+        let is_sealed = |site: &Site| {
+            let switch = site.switch().and_then(|it| view.network.switch_id(it));
+            switch.is_some_and(|it| is_isolated(view, it))
+        };
+        let is_open = |it: &Outcome| matches!(it, Outcome::Brought(own) if !is_sealed(&own.site));
+        (!outcomes.sets.iter().any(|it| is_open(&it.0))).then_some(outcomes)
     }
 }
+
+type Topic<'a> = (Kind, Option<&'a Name>);
+/// A class, the headers of the excuses by their indices, and the topics to decide.
+type Work<'a> = (&'a Class<'a>, &'a [(usize, Set)], &'a [Topic<'a>]);
 
 /// One topic in one class.
 struct Case<'a, E> {
     carry: &'a Carry<'a, E>,
     shutting: &'a BTreeSet<SwitchId>,
     comparison: &'a Comparison<'a>,
-    topic: (Kind, Option<&'a Name>),
+    topic: Topic<'a>,
     /// The headers of the excuses, by their indices.
     excused: Vec<(usize, Set)>,
 }
@@ -327,9 +413,8 @@ impl<E: Excused> Case<'_, E> {
             outcomes.is_overlapped |= !bdd.minus(taken_over, get(&unmeant, mark)).is_empty();
         }
 
-        let (covered, is_whole) = (self.covered(bdd, |_| true), self.carry.only.is_none());
-        let is_sought = |site: &Site| self.carry.only.is_none_or(|it| it == site);
-        for (site, it) in sites.iter().filter(|it| is_sought(it.0) && !it.1.brought.is_empty()) {
+        let covered = self.covered(bdd, |_| true);
+        for (site, it) in sites.iter().filter(|it| !it.1.brought.is_empty()) {
             outcomes.is_beside_a_mistake |= !bdd.and(it.brought, mistaken).is_empty();
             let spare = bdd.minus(covered, it.stands);
             outcomes.sets.push((
@@ -344,7 +429,7 @@ impl<E: Excused> Case<'_, E> {
         }
         for &(index, own) in &self.excused {
             let site = self.carry.excuses[index].site();
-            if is_sought(site) && *site != Site::DeadEnd {
+            if *site != Site::DeadEnd {
                 let none = Standing::default();
                 let Standing { stands, kept, extended, brought, .. } =
                     *sites.get(site).unwrap_or(&none);
@@ -356,11 +441,9 @@ impl<E: Excused> Case<'_, E> {
                 outcomes.sets.extend((left != own).then_some((Outcome::Shrunk(index), left)));
             }
         }
-        if is_whole {
-            self.add_heirs(bdd, before, &sites, outcomes);
-            let is_dead = |it: &Marks| get(it, &Mark::Other(Finding::DeadEnd));
-            self.follow_dead_ends(walker, before, is_dead(&failing), outcomes);
-        }
+        self.add_heirs(bdd, before, &sites, outcomes);
+        let dead_ends = get(&failing, &Mark::Other(Finding::DeadEnd));
+        self.follow_dead_ends(walker, before, dead_ends, outcomes);
     }
 
     fn forgive(&self, bdd: &mut Bdd, meant: &mut Marks, unmeant: &mut Marks) {
@@ -568,10 +651,6 @@ impl Standing<'_> {
             hides_a_mistake: !bdd.and(self.tainted, headers).is_empty(),
         }
     }
-}
-
-fn without(whole: &Scope, holes: &Scope) -> Scope {
-    whole.ranges().iter().flat_map(|&it| outside(it, holes.within(it))).collect()
 }
 
 fn get<K: Ord>(sets: &BTreeMap<K, Set>, key: &K) -> Set {

@@ -3,7 +3,7 @@
 //! An audit takes a header that nothing delivers for unused, so whoever follows outages has to ask.
 //! A header is delivered if that is so from some *start*: an entry, or any switch's own packet. Each class
 //! is walked from the nearest starts that settle the question. An answer is exact but for the
-//! destinations that it calls unknown.
+//! destinations that it calls unknown, which are too complex.
 
 use std::iter::zip;
 
@@ -21,15 +21,6 @@ use crate::walk::{Analysis, Class, Fate, Packet, State, VertexId, Walker};
 
 /// A class is unknown if its answer takes more ranges of destinations than this.
 const MOST_RANGES: usize = 65_536;
-
-/// What a series of questions shares.
-#[derive(Default)]
-pub struct Inquiry {
-    /// Those of the answers.
-    pub sets: FieldSets,
-    /// A walk takes one for each vertex. With none left, all is unknown.
-    pub visits: usize,
-}
 
 /// Some sets of headers, as far as they could be worked out.
 #[derive(Clone, Debug)]
@@ -72,7 +63,7 @@ impl Engine {
         &mut self,
         switch: SwitchId,
         part: &Scope,
-        own: &mut Inquiry,
+        own: &mut FieldSets,
     ) -> Bounded<1> {
         self.ask(part, own, |walk| [walk.delivered_by(switch, &[Reach::Neighbours, Reach::All])])
     }
@@ -82,7 +73,7 @@ impl Engine {
         &mut self,
         switch: SwitchId,
         part: &Scope,
-        own: &mut Inquiry,
+        own: &mut FieldSets,
     ) -> Bounded<1> {
         self.ask(part, own, |walk| [walk.delivered_by(switch, &[Reach::Neighbours])])
     }
@@ -92,7 +83,7 @@ impl Engine {
         &mut self,
         switch: SwitchId,
         part: &Scope,
-        own: &mut Inquiry,
+        own: &mut FieldSets,
     ) -> Bounded<1> {
         self.ask(part, own, |walk| {
             let view = walk.class.plane.view(Side::After);
@@ -106,7 +97,7 @@ impl Engine {
     }
 
     /// The headers in a part of the scope that are delivered, and not just to a local prefix.
-    pub fn delivered(&mut self, part: &Scope, own: &mut Inquiry) -> Bounded<1> {
+    pub fn delivered(&mut self, part: &Scope, own: &mut FieldSets) -> Bounded<1> {
         self.ask(part, own, |walk| {
             let view = walk.class.plane.view(Side::After);
             let (analysis, roots) = walk.analyse(view, &starts(view));
@@ -123,7 +114,7 @@ impl Engine {
     /// 1. Those that it has turned into a loss or a loop.
     /// 2. Those that it has denied, if they are lost elsewhere or their whole destination is denied.
     /// 3. The others that it has denied.
-    pub fn apply_ending(&mut self, step: &Step, part: &Scope, own: &mut Inquiry) -> Bounded<3> {
+    pub fn apply_ending(&mut self, step: &Step, part: &Scope, own: &mut FieldSets) -> Bounded<3> {
         let mut before = self.fork();
         let mut ended = self.across_within(step, Some(part), |plane, walker| {
             Job::Audit.run(plane, walker, |plane, walker| {
@@ -151,12 +142,12 @@ impl Engine {
     fn ask<const N: usize>(
         &mut self,
         part: &Scope,
-        inquiry: &mut Inquiry,
+        sets: &mut FieldSets,
         sets_of: impl FnMut(&mut Walk) -> [Set; N],
     ) -> Bounded<N> {
         self.auditing(part, |plane, walker| {
             let areas = clip(plane, Area::of(plane, &Match::ANY).collect());
-            each_class(plane, walker, areas, inquiry, sets_of)
+            each_class(plane, walker, areas, sets, sets_of)
         })
     }
 }
@@ -165,15 +156,11 @@ fn each_class<const N: usize>(
     plane: &Plane,
     walker: &mut Walker,
     areas: Areas,
-    Inquiry { sets, visits }: &mut Inquiry,
+    sets: &mut FieldSets,
     mut sets_of: impl FnMut(&mut Walk) -> [Set; N],
 ) -> Bounded<N> {
     let (mut found, mut unknown) = ([(); N].map(|()| Vec::new()), Vec::new());
     for area in areas {
-        if *visits == 0 {
-            unknown.extend(plane.scope().within(area.dest.range()));
-            continue;
-        }
         // What becomes of a header can depend on the others of its destination.
         for class in (Area { focus: None, ..area }).classes(plane) {
             let own = own_ranges(plane, class.dest).into_iter();
@@ -183,8 +170,7 @@ fn each_class<const N: usize>(
             }
             let prefix = class.dest.prefix;
             let runs = walker.within_limits(plane, |walker| {
-                (*visits > 0).then_some(())?;
-                let all = sets_of(&mut Walk { walker, class: &class, visits });
+                let all = sets_of(&mut Walk { walker, class: &class });
                 all.iter().map(|&it| walker.bdd.by_dst(it, prefix, MOST_RANGES)).collect()
             });
             let Some::<Vec<_>>(runs) = runs else {
@@ -225,7 +211,6 @@ enum Reach {
 struct Walk<'a> {
     walker: &'a mut Walker,
     class: &'a Class<'a>,
-    visits: &'a mut usize,
 }
 
 impl<'a> Walk<'a> {
@@ -236,7 +221,6 @@ impl<'a> Walk<'a> {
     fn analyse(&mut self, view: View<'a>, states: &[State]) -> (Analysis<'a>, Vec<VertexId>) {
         let roots = Vec::from_iter(states.iter().map(|it| it.vertex(view)));
         let analysis = Analysis::new(self.walker, view, self.class, roots.iter().copied());
-        *self.visits = self.visits.saturating_sub(analysis.graph.len());
         let roots = Vec::from_iter(roots.into_iter().map(|it| analysis.graph.id(it)));
         (analysis, roots)
     }
@@ -393,7 +377,7 @@ fn starts_around(view: View, switches: &[SwitchId], reach: Reach) -> Vec<State> 
 }
 
 /// With each arrival port, and with none.
-fn states_of(view: View, switches: &[SwitchId]) -> Vec<State> {
+pub(super) fn states_of(view: View, switches: &[SwitchId]) -> Vec<State> {
     let own = |&switch: &SwitchId| {
         let ports = view.network.switch(switch).ports.keys().cloned();
         ports.map(Some).chain([None]).map(move |arrival| State { switch, arrival })

@@ -80,7 +80,8 @@ impl Engine {
 }
 
 impl Walker {
-    /// Does the work on one class. `None` if that is too complex.
+    /// Does the work on one class. `None` if that is too complex. Only classes that are can use up the budget,
+    /// so no number of others does.
     pub(super) fn within_limits<T>(
         &mut self,
         plane: &Plane,
@@ -91,7 +92,9 @@ impl Walker {
         plane.forget_many_stacks();
         self.tidy(&plane.settings);
         self.bdd.allow(plane.settings.work_limit);
-        work(self).filter(|_| !self.bdd.exhausted() && self.nesting.omissions == omissions)
+        let done =
+            work(self).filter(|_| !self.bdd.exhausted() && self.nesting.omissions == omissions);
+        done.filter(|_| !plane.budget.is_spent()).inspect(|_| _ = Job::Audit.renew_budget(plane))
     }
 }
 

@@ -10,6 +10,7 @@ mod header;
 mod local;
 mod search;
 mod sites;
+mod vicinity;
 
 use hopcheck_core::{Causes, KINDS};
 use hopcheck_model::{Fault, Match};
@@ -23,10 +24,11 @@ use crate::walk::Walker;
 pub use carrying::{Carried, Carry, Excused, SiteCauses};
 use causes::Standing;
 use classes::Auditor;
-pub use deliveries::{Bounded, Inquiry, Piece};
+pub use deliveries::{Bounded, Piece};
 pub use excuses::Excuses;
 pub use extents::Extent;
 pub use sites::Site;
+pub use vicinity::Isolated;
 
 /// An area with more classes than this that are too complex is listed as a whole.
 const MOST_UNFINISHED: usize = 64;

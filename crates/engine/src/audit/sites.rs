@@ -50,6 +50,10 @@ impl Site {
         }
     }
 
+    pub fn switch(&self) -> Option<&Name> {
+        if let Self::Loss(name) | Self::Deny(name) = self { Some(name) } else { None }
+    }
+
     pub fn is_meant_by(&self, expect: &Expect) -> bool {
         let (kind, intent) = self.topic();
         expect.kind == kind && (expect.intent.is_none() || expect.intent.as_ref() == intent)

@@ -9,11 +9,11 @@
 //! | A claim that its switch may have come to deny | It has a loss, or all of it is denied | That step |
 //! | What is [indirect](Nominations::indirect) | Likewise | Each step that may bear on it |
 //!
-//! Past the bound, what may have been delivered is taken to have been, and the sweep says that it is unsure.
+//! For a class that is too complex, only rules and verdicts can tell, and the sweep says that it is unsure.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_engine::{Bounded, Engine, FieldSets, Fields, Inquiry, Piece};
+use hopcheck_engine::{Bounded, Engine, FieldSets, Fields, Piece};
 use hopcheck_model::{
     Action, Edit, Fault, Footprint, KeyRange, Kind, Match, Network, Op, Position, Scope, Step,
     SwitchId,
@@ -40,8 +40,6 @@ pub(super) struct Said {
     pub ended: [Vec<Piece>; 3],
     /// Where it can't say.
     pub unknown: Scope,
-    /// The part of that which may well have been delivered.
-    pub doubted: Scope,
     /// Any switch may have filters.
     pub has_no_engine: bool,
 }
@@ -60,14 +58,8 @@ pub(super) struct Nominations {
     relayed: BTreeMap<SwitchId, Vec<KeyRange>>,
     /// The prefixes of the routes among those.
     rewriting: BTreeSet<KeyRange>,
-    /// Those of their destinations that are leaked.
-    leaked: Vec<KeyRange>,
     /// What some switch has come to deny, whatever the other fields.
     blocked: Vec<KeyRange>,
-    /// The same for some headers, by a filter that names a prefix.
-    narrowed: Vec<KeyRange>,
-    /// A transit switch has come to deny some headers of any destination.
-    has_transit_denies: bool,
     /// These may have had filters that they no longer have.
     refiltered: BTreeSet<SwitchId>,
     /// What any step may have moved, and what the harmful ones may have.
@@ -109,14 +101,11 @@ impl Said {
     }
 
     fn is_empty(&self) -> bool {
-        self.claimed.is_empty()
-            && self.ended.iter().all(Vec::is_empty)
-            && is_empty(&self.unknown)
-            && is_empty(&self.doubted)
+        self.claimed.is_empty() && self.ended.iter().all(Vec::is_empty) && is_empty(&self.unknown)
     }
 
     pub fn destinations(&self) -> impl Iterator<Item = KeyRange> {
-        self.ended.iter().flatten().map(|it| it.range).chain(self.doubted.ranges().iter().copied())
+        self.ended.iter().flatten().map(|it| it.range)
     }
 }
 
@@ -140,8 +129,6 @@ impl Nominations {
             self.blocked.extend((handling(it.after) == Some(Handling::Denies)).then_some(it.range));
             for route in [it.before, it.after].iter().flatten().filter(|it| it.rewrites) {
                 relayed.entry(it.switch).or_default().push(it.range);
-                self.leaked
-                    .extend(matches!(route.handling, Handling::Leaks(_)).then_some(it.range));
                 self.rewriting.insert(KeyRange::of(it.range.first.vrf, route.prefix));
             }
         }
@@ -149,10 +136,6 @@ impl Nominations {
             for matching in it.may_deny() {
                 let own = destinations(&matching, network);
                 denying.entry(it.switch).or_default().extend(own.ranges());
-                match matching.dst.is_some_and(|it| it.mask != 0) {
-                    true => self.narrowed.extend(own.ranges()),
-                    false => self.has_transit_denies |= network.switch(it.switch).transit,
-                }
             }
             for (filter, _) in it.before.iter().chain(&it.after).filter(|it| diverts(&it.0)) {
                 let own = destinations(&filter.matching, network);
@@ -195,10 +178,10 @@ impl Nominations {
     ) -> Result<Answers, Unsupplied> {
         let ended = joined(self.steps.values().flat_map(|it| &it.ended));
         let relayed = scopes(std::mem::take(&mut self.relayed));
-        let homes = Homes::new(claims, [&ended, &relayed], sweep.most_visits);
+        let homes = Homes::new(claims, [&ended, &relayed]);
         let relayed = union(relayed.values());
         let covered = self.covered(claims);
-        let (indirect, guarded) = self.indirect(now, (claims, &ended), &relayed);
+        let indirect = self.indirect(now, (claims, &ended), &relayed);
         let indirect = intersection(&union([&indirect, &covered]), scope);
 
         // A safe step can only finish what others began.
@@ -212,23 +195,15 @@ impl Nominations {
             ),
         };
         let failing = with_a_loss(now, &exposed);
-        let mut is_unsure = self.narrow_denials(now, (claims, &ended), sweep, &homes);
+        self.narrow_denials(now, (claims, &ended), sweep, &homes);
         let blocked = claims.with_sources(&self.blocked.iter().copied().collect(), now.network());
         let blocked = difference(&intersection(&blocked, &touched), &failing);
-        let blocked = difference(&blocked, &homes.deliver(now, &blocked).0);
+        let blocked = difference(&blocked, &homes.deliver(now, &blocked));
         let mut silent = Scope::default();
         let has_filters = now.network().switches().any(|it| now.has_filters(it.0));
         if has_filters || !self.refiltered.is_empty() || !is_empty(&claims.denied) {
             let others = difference(&touched, &union([&failing, &blocked]));
-            let narrowed =
-                claims.with_sources(&self.narrowed.iter().copied().collect(), now.network());
-            // The others can be denied as a whole only by a deny for any destination, or a detour into one.
-            let parts = [intersection(&others, &narrowed), difference(&others, &narrowed)];
-            for (part, is_likely) in parts.iter().zip([true, self.has_transit_denies]) {
-                let (delivered, unknown) = homes.deliver(now, part);
-                is_unsure |= is_likely && !is_empty(&unknown);
-                silent = union([&silent, &difference(part, &union([&delivered, &unknown]))]);
-            }
+            silent = difference(&others, &homes.deliver(now, &others));
         }
 
         let mut watched = union([&failing, &blocked, &silent]);
@@ -240,28 +215,19 @@ impl Nominations {
             !it.is_empty()
         });
         if self.steps.is_empty() && is_empty(&watched) {
-            return Ok(Answers { is_unsure, ..Answers::default() });
+            return Ok(Answers::default());
         }
         let nominated =
             self.steps.values().flat_map(|it| it.ended.values().chain(it.denying.values()));
         let asked = union(nominated.chain([&watched]));
         let mut engine = source.unproved_engine(asked.clone(), sweep.debts.swept, window).await?;
-        let idle = difference(&silent, &union([&homes.deliver(&mut engine, &silent).0, &relayed]));
+        let (delivered, unknown) = homes.reach(&mut engine, &silent);
+        let idle = difference(&silent, &union([&delivered, &unknown, &relayed]));
         watched = difference(&watched, &idle);
 
-        let leaked = claims.leaks.iter().map(|it| it.0).chain(self.leaked).collect();
-        let relays = difference(&union([&claims.rewritten, &relayed]), &leaked);
-        let likely = intersection(&union([&relays, &claims.fragile, &guarded]), &watched);
-        let mut replay = Replay {
-            doubts: Doubts { first: engine.fork(), last: now.fork(), homes, left: None, likely },
-            engine,
-            covered: intersection(&covered, &watched),
-            watched,
-            inquiry: Inquiry::default(),
-            visits: [sweep.most_visits; 2],
-            is_hurried: false,
-            is_unsure,
-        };
+        let covered = intersection(&covered, &watched);
+        let mut replay =
+            Replay { engine, covered, watched, sets: FieldSets::default(), is_unsure: false };
         let (mut by_step, targets) = (BTreeMap::new(), sweep.targets());
         for placed in window.steps() {
             if self.steps.is_empty() && is_empty(&replay.watched) {
@@ -271,22 +237,21 @@ impl Nominations {
             let own = self.steps.remove(&position);
             if step.footprint().touches(&asked) || targets.is_written_by(step) {
                 yield_now().await;
-                let is_expecting = !sweep.own_expects(position, step).is_empty();
-                let said = replay.apply(step, own, is_expecting);
+                let said = replay.apply(step, own.unwrap_or_default());
                 by_step.extend((!said.is_empty()).then_some((position, said)));
             }
         }
-        Ok(Answers { by_step, sets: replay.inquiry.sets, is_unsure: replay.is_unsure })
+        Ok(Answers { by_step, sets: replay.sets, is_unsure: replay.is_unsure })
     }
 
-    /// Leaves of the denials those that may matter. Says whether that was too much to work out.
+    /// Leaves of the denials those that may matter.
     fn narrow_denials(
         &mut self,
         now: &mut Engine,
         (claims, ended): (&Claims, &BySwitch),
         sweep: &Sweep,
         homes: &Homes,
-    ) -> bool {
+    ) {
         let mut all = joined(self.steps.values().flat_map(|it| &it.denying));
         all.retain(|&id, own| {
             *own = intersection(
@@ -296,10 +261,9 @@ impl Nominations {
             self.refiltered.contains(&id) || now.has_filters(id)
         });
         let whole = union(all.values());
-        let (delivered, unknown) = homes.deliver(now, &whole);
-        let unknown = difference(&unknown, &self.blocked.iter().copied().collect());
+        let delivered = homes.deliver(now, &whole);
         let losing = intersection(&delivered, &union([&sweep.debts.losing, &self.harmed.scope()]));
-        let well = union([&difference(&delivered, &with_a_loss(now, &losing)), &unknown]);
+        let well = difference(&delivered, &with_a_loss(now, &losing));
         let ill = difference(&whole, &well);
         all.values_mut().for_each(|it| *it = intersection(it, &ill));
         for Nomination { denying, .. } in self.steps.values_mut() {
@@ -308,7 +272,6 @@ impl Nominations {
                 !is_empty(own)
             });
         }
-        !is_empty(&unknown)
     }
 
     /// What is rewritten inside some local prefix, and so seems to be delivered whatever happens.
@@ -320,13 +283,13 @@ impl Nominations {
     }
 
     /// The destinations whose delivery any switch on their way can end: what is rewritten or diverted, and
-    /// the claims of a switch that may deny its own packets. Then just those claims.
+    /// the claims of a switch that may deny its own packets.
     fn indirect(
         &self,
         now: &Engine,
         (claims, ended): (&Claims, &BySwitch),
         relayed: &Scope,
-    ) -> (Scope, Scope) {
+    ) -> Scope {
         let rewritten = union([&claims.rewritten, relayed]);
         let plain = difference(&union(claims.by_switch.values()), &claims.diverted);
         let mut all = vec![difference(&union([&claims.diverting, &rewritten]), &plain)];
@@ -349,8 +312,7 @@ impl Nominations {
                 guarded.extend((!is_a_links).then(|| KeyRange::of(vrf, dst)));
             }
         }
-        let guarded = Scope::from_iter(guarded);
-        (union(all.iter().chain([&guarded])), guarded)
+        union(all.iter().chain([&Scope::from_iter(guarded)]))
     }
 }
 
@@ -364,50 +326,23 @@ impl Nomination {
 struct Homes<'a> {
     claims: &'a Claims,
     others: BySwitch,
-    most_visits: usize,
 }
 
 impl<'a> Homes<'a> {
-    fn new(claims: &'a Claims, former: [&BySwitch; 2], most_visits: usize) -> Self {
+    fn new(claims: &'a Claims, former: [&BySwitch; 2]) -> Self {
         let others = joined(former.into_iter().flatten().chain(&claims.relayed));
-        Self { claims, others, most_visits }
+        Self { claims, others }
     }
 
     /// The destinations in a part of the scope for which one of them surely delivers some header, though
-    /// not as a local prefix around another's. Then those that there was no time for.
-    fn deliver(&self, engine: &mut Engine, part: &Scope) -> (Scope, Scope) {
-        let mut inquiry = Inquiry::default();
-        let (pieces, unknown) = self.ask(Engine::reached_near, engine, part, &mut inquiry);
-        (pieces.iter().map(|it| it.range).collect(), unknown)
+    /// not as a local prefix around another's.
+    fn deliver(&self, engine: &mut Engine, part: &Scope) -> Scope {
+        self.reach(engine, part).0
     }
 
-    /// Those for which it delivers all that one did before.
-    fn deliver_as_before(&self, [before, now]: [&mut Engine; 2], part: &Scope) -> Scope {
-        let mut inquiry = Inquiry::default();
-        let (new, _) = self.ask(Engine::delivered_near, now, part, &mut inquiry);
-        let part = new.iter().map(|it| it.range).collect();
-        let (old, unknown) = self.ask(Engine::delivered_near, before, &part, &mut inquiry);
-        let mut fields = RangeMap::default();
-        new.iter().for_each(|it| fields.insert(it.range, it.fields));
-        let mut less = unknown.ranges().to_vec();
-        for it in old {
-            let own = fields
-                .within(it.range)
-                .filter(|own| !inquiry.sets.minus(it.fields, *own.1).is_empty());
-            less.extend(own.map(|it| it.0));
-        }
-        difference(&part, &less.into_iter().collect())
-    }
-
-    /// For each destination, the first answer that has any header of it.
-    fn ask(
-        &self,
-        question: fn(&mut Engine, SwitchId, &Scope, &mut Inquiry) -> Bounded<1>,
-        engine: &mut Engine,
-        part: &Scope,
-        inquiry: &mut Inquiry,
-    ) -> (Vec<Piece>, Scope) {
-        inquiry.visits = self.most_visits.div_ceil(4);
+    /// The same, and then the others that are too complex.
+    fn reach(&self, engine: &mut Engine, part: &Scope) -> (Scope, Scope) {
+        let sets = &mut FieldSets::default();
         let (mut left, mut found, mut unknown) = (RangeMap::default(), Vec::new(), Vec::new());
         part.ranges().iter().for_each(|&it| left.insert(it, ()));
         for (&switch, own) in self.claims.by_switch.iter().chain(&self.others) {
@@ -415,65 +350,40 @@ impl<'a> Homes<'a> {
             let own = difference(&own, &self.claims.links_of(switch, &own));
             if is_empty(&own) || !engine.network().has_switch(switch) {
                 continue;
-            } else if inquiry.visits == 0 {
-                unknown.extend_from_slice(own.ranges());
-                continue;
             }
             let Bounded { found: [pieces], unknown: others } =
-                question(engine, switch, &own, inquiry);
+                engine.reached_near(switch, &own, sets);
             pieces.iter().for_each(|it| left.remove(it.range));
-            found.extend(pieces);
+            found.extend(pieces.iter().map(|it| it.range));
             unknown.extend_from_slice(others.ranges());
         }
-        (found, unknown.into_iter().flat_map(|it| left.within(it)).map(|it| it.0).collect())
+        (
+            found.into_iter().collect(),
+            unknown.into_iter().flat_map(|it| left.within(it)).map(|it| it.0).collect(),
+        )
     }
 }
 
-struct Replay<'a> {
+struct Replay {
     engine: Engine,
     /// The indirect destinations that are asked about.
     watched: Scope,
     /// Those of them inside some local prefix.
     covered: Scope,
-    inquiry: Inquiry,
-    /// Safe steps have the second, or a wave of them could leave none for the others.
-    visits: [usize; 2],
-    doubts: Doubts<'a>,
-    /// Whether it has run short, and given up the destinations that are delivered as before.
-    is_hurried: bool,
+    sets: FieldSets,
     is_unsure: bool,
 }
 
-/// Says what to owe where the engine can't.
-struct Doubts<'a> {
-    /// They have the tables of the last sweep, and of this one.
-    first: Engine,
-    last: Engine,
-    homes: Homes<'a>,
-    /// The watched destinations that a translation, a tunnel or a claim names. A leak is far wider than what it delivers.
-    likely: Scope,
-    /// What a suspect step may yet be blamed for, and what a safe one may. Both have what was delivered at the last sweep.
-    left: Option<[Scope; 2]>,
-}
-
-impl Replay<'_> {
-    fn apply(&mut self, step: &Step, own: Option<Nomination>, is_expecting: bool) -> Said {
-        if !self.is_hurried && self.visits.iter().any(|&it| it <= self.doubts.homes.most_visits / 2)
-        {
-            let Doubts { first, last, homes, .. } = &mut self.doubts;
-            let well = homes.deliver_as_before([first, last], &self.watched);
-            (self.watched, self.is_hurried) = (difference(&self.watched, &well), true);
-        }
-        let Self { engine, watched, covered, inquiry, visits, doubts, is_unsure, .. } = self;
-        let (class, own) = (usize::from(own.is_none() && !is_expecting), own.unwrap_or_default());
+impl Replay {
+    fn apply(&mut self, step: &Step, own: Nomination) -> Said {
+        let Self { engine, watched, covered, sets, is_unsure } = self;
         let (mut said, mut wholly) = (Said::default(), Vec::<KeyRange>::new());
-        inquiry.visits = visits[class];
         for (switch, claimed) in own.ended {
             if !engine.has_filters(switch) {
                 wholly.extend(claimed.ranges());
                 continue;
             }
-            let delivered = engine.delivered_by(switch, &claimed, inquiry);
+            let delivered = engine.delivered_by(switch, &claimed, sets);
             wholly.extend(
                 delivered.found[0].iter().filter(|it| it.fields == Fields::ALL).map(|it| it.range),
             );
@@ -487,16 +397,15 @@ impl Replay<'_> {
             Footprint::Everything => watched.clone(),
         };
         let part = difference(&union([&near, &denying]), &wholly.into_iter().collect());
-        if is_empty(&part) || inquiry.visits == 0 {
+        if is_empty(&part) {
             engine.apply(step);
-            said.unknown = part;
         } else {
             let covered = intersection(covered, &part);
-            let before = (!is_empty(&covered)).then(|| engine.delivered(&covered, inquiry));
+            let before = (!is_empty(&covered)).then(|| engine.delivered(&covered, sets));
             Bounded { found: said.ended, unknown: said.unknown } =
-                engine.apply_ending(step, &part, inquiry);
+                engine.apply_ending(step, &part, sets);
             if let Some(Bounded { found: [before], unknown }) = before {
-                let after = engine.delivered(&before.iter().map(|it| it.range).collect(), inquiry);
+                let after = engine.delivered(&before.iter().map(|it| it.range).collect(), sets);
                 let left = after.found[0].iter().map(|it| it.range).collect();
                 said.unknown = union([&said.unknown, &unknown, &after.unknown]);
                 let left = union([&left, &after.unknown]);
@@ -506,12 +415,6 @@ impl Replay<'_> {
                     );
                 }
             }
-            doubts.handle_answer(&said);
-        }
-        visits[class] = inquiry.visits;
-        if !is_empty(&said.unknown) {
-            let doubted = doubts.take([&said.unknown, watched], class, is_expecting);
-            said.doubted = union([&doubted, &intersection(&denying, &said.unknown)]);
         }
         *is_unsure |= said
             .claimed
@@ -524,32 +427,6 @@ impl Replay<'_> {
             said.unknown = Scope::default();
         }
         said
-    }
-}
-
-impl Doubts<'_> {
-    /// What has been delivered can be lost again.
-    fn handle_answer(&mut self, said: &Said) {
-        let Some([by_suspects, _]) = &mut self.left else { return };
-        let new = difference(&said.destinations().collect(), by_suspects);
-        if !is_empty(&new) {
-            *by_suspects = union([&*by_suspects, &new]);
-        }
-    }
-
-    /// The part of what is unknown that a step of this class is blamed for.
-    fn take(&mut self, [unknown, watched]: [&Scope; 2], class: usize, is_expecting: bool) -> Scope {
-        let Self { first, homes, likely, left, .. } = self;
-        let left = left.get_or_insert_with(|| {
-            let (delivered, unknown) = homes.deliver(first, watched);
-            [union([&delivered, likely]), union([&delivered, &intersection(&unknown, likely)])]
-        });
-        let doubted = intersection(unknown, &left[class]);
-        // A step that expected the loss leaves no debt, so a later one may have to.
-        for own in left[usize::from(is_expecting)..].iter_mut().filter(|_| !is_empty(&doubted)) {
-            *own = difference(own, &doubted);
-        }
-        doubted
     }
 }
 

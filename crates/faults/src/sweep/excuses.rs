@@ -47,11 +47,9 @@ pub(super) struct Terms {
     pub hides_a_mistake: bool,
     /// None of its step's writes has been taken back. So it covers any loss that takes over at its switch.
     pub is_whole: bool,
-    /// It has too many classes to walk at each step, so it takes a safe verdict's word.
-    pub is_wide: bool,
 }
 
-/// Some destinations' excuses as they were before a mistake overlapped them, or a step that wasn't walked.
+/// Some destinations' excuses as they were before a mistake overlapped them.
 /// Or as they were made, if a mistake stood then.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Lapse {
@@ -66,7 +64,7 @@ pub(super) struct Lapse {
     pub due: Scope,
 }
 
-/// Steps whose excuses have yet to be made for some destinations.
+/// Steps from before an upgrade whose excuses have yet to be made for some destinations.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Unread {
     pub after: Position,
@@ -77,16 +75,7 @@ pub(super) struct Unread {
 impl Terms {
     pub fn new(made: Position, causes: SiteCauses) -> Self {
         let SiteCauses { site, named: causes, lacks_a_route, hides_a_mistake } = causes;
-        Self {
-            made,
-            change: made.0,
-            site,
-            causes,
-            lacks_a_route,
-            hides_a_mistake,
-            is_whole: true,
-            is_wide: false,
-        }
+        Self { made, change: made.0, site, causes, lacks_a_route, hides_a_mistake, is_whole: true }
     }
 
     /// Its causes, or an empty name if it has none of its own.
@@ -193,21 +182,6 @@ pub(super) fn update(all: &mut Vec<Excuse>, carried: &mut Carried) {
             extent,
         ));
     }
-}
-
-/// A wide one takes in the classes of its step that were walked, since apart both would be full of holes.
-pub(super) fn add_audited(all: &mut Vec<Excuse>, mut new: Excuse) {
-    let Terms { made, is_wide, .. } = new.terms;
-    for own in all
-        .iter_mut()
-        .filter(|it| is_wide && it.terms.made == made && it.terms.site == new.terms.site)
-    {
-        new.headers.append(&mut own.headers);
-        new.terms.causes.extend(own.terms.causes.iter().cloned());
-        new.terms.lacks_a_route &= own.terms.lacks_a_route;
-        new.terms.hides_a_mistake |= own.terms.hides_a_mistake;
-    }
-    all.push(new);
 }
 
 /// Leaves one for any terms, with one part for each set of other fields, and none that is empty.

@@ -1,17 +1,12 @@
 //! Brings a shard's excuses up to date, step by step, and audits it with those.
 //!
-//! The engine walks each class that a step bears on, and no header speaks for another. Past a budget:
-//!
-//! | the step | its other classes |
-//! |---|---|
-//! | Expects something | Get their excuses from audits (`older`) |
-//! | Has an unexpected finding | Are walked only upstream of each excused site. Any that are left lapse, and page until `lapses` has reviewed them |
-//! | Has none | Keep their excuses, and all but wide ones are reviewed once, at the end |
+//! The engine carries each class that a step bears on, and no header speaks for another. A step is passed over
+//! only for excuses that it can't alter: an intent's if it breaks none, and those of a switch that has no live link.
 
 use std::collections::BTreeSet;
 use std::slice::from_ref;
 
-use hopcheck_engine::{Carried, Carry, Engine, Excused, Site};
+use hopcheck_engine::{Carry, Engine, Excused, Isolated, Site};
 use hopcheck_ledger::Placed;
 use hopcheck_model::{
     Expect, Footprint, Intent, KeyRange, Kind, Match, Network, Position, Scope, Step, Targets,
@@ -20,16 +15,10 @@ use hopcheck_model::{
 use super::audits::{self, Agenda, Findings};
 use super::excuses::{self, Excuse, Excuses, Terms, Unread, scope_of};
 use super::headers::fields_of;
-use super::lapses::Budget;
 use super::ranges::{destinations, difference, intersection, union};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
 use super::writes::Alteration;
-use super::{Sweep, older, stand_in};
-
-/// Walks from all starts get this share of a sweep's visits, since audits and verdicts can do without them.
-const SPARE_SHARE: usize = 8;
-/// With more expected steps than this in a sweep, it pays to ask first which destinations end with a fault.
-const FEW_STEPS: usize = 64;
+use super::{Sweep, stand_in};
 
 pub(super) struct Audited {
     pub findings: Findings,
@@ -46,8 +35,7 @@ pub(super) async fn audit(
     agenda: &Agenda<'_>,
     wanted: &Scope,
 ) -> Result<Audited, Unsupplied> {
-    let (own, visits) = (Scope::from(source.assignment.range), sweep.visits_for_excuses);
-    let visits = [visits.div_ceil(SPARE_SHARE), visits];
+    let own = Scope::from(source.assignment.range);
     let new = |excuses, through| Replay {
         sweep,
         targets: sweep.targets(),
@@ -55,16 +43,14 @@ pub(super) async fn audit(
         wanted,
         through,
         excuses,
-        visits,
-        reviews: Budget::new(visits),
         has_given_up: false,
     };
     let mut excuses = sweep.debts.excuses.within(&own);
-    let unread = (!excuses.unread.is_empty()).then(|| excuses.unread.remove(0));
+    let unread = std::mem::take(&mut excuses.unread);
     let mut replay = new(excuses, sweep.at);
     replay.run(source, (sweep.debts.swept, window), (&own, engine)).await?;
     let (mut excuses, mut has_given_up) = replay.finish();
-    if let Some(Unread { after, through, within }) = unread {
+    for Unread { after, through, within } in unread {
         let window = source.window(after, sweep.at, sweep.targets()).await?;
         let mut replay = new(Excuses::default(), through);
         replay.run(source, (after, &window), (&within, engine)).await?;
@@ -72,8 +58,7 @@ pub(super) async fn audit(
         excuses.merge(more);
         has_given_up |= gives_up;
     }
-    let mut reviews = Budget::new(visits);
-    excuses.review(sweep, source, (&own, sweep.at), &mut reviews).await?;
+    has_given_up |= excuses.review(sweep, source, (&own, sweep.at)).await?;
 
     let mut usable = excuses.current.clone();
     let missed = agenda.owed.iter().filter(|it| it.is_due()).map(|it| it.scope());
@@ -82,11 +67,13 @@ pub(super) async fn audit(
     excuses::remove(&mut usable, &missed, |it| it.site == Site::DeadEnd);
     let findings = audits::audit(engine, &Agenda { excuses: &usable, ..*agenda });
     if findings.too_complex.is_empty() {
-        excuses.end(agenda.scope, |it| it.lacks_a_route && !findings.counted.contains(&it.site));
+        excuses.end(agenda.scope, |it| {
+            (it.lacks_a_route || matches!(it.site, Site::Intent(_)))
+                && !findings.counted.contains(&it.site)
+        });
     }
     excuses.tidy();
-    let is_waiting = excuses.is_unfinished() && !findings.standing.is_empty();
-    let is_unsure = is_waiting || has_given_up || reviews.has_given_up || sweep.has_lost_a_lapse;
+    let is_unsure = has_given_up || sweep.has_lost_a_lapse;
     Ok(Audited { findings, excuses, is_unsure })
 }
 
@@ -98,20 +85,36 @@ struct Replay<'a> {
     /// Later steps make no excuses, since another replay has seen to that.
     through: Position,
     excuses: Excuses,
-    /// For walks from all starts, and from upstream of one site.
-    visits: [usize; 2],
-    reviews: Budget,
     has_given_up: bool,
 }
 
-/// A step, with the tables before it.
-pub(super) struct Turn<'a> {
-    pub position: Position,
-    pub step: &'a Step,
-    pub expects: &'a [Expect],
-    pub before: Engine,
-    /// As they were before it.
-    pub excuses: Vec<Excuse>,
+/// The destinations of the excuses, by the steps that can alter them.
+#[derive(Default)]
+struct Watch {
+    any: Vec<Scope>,
+    intents: Vec<Scope>,
+    isolated: Vec<(Isolated, Scope)>,
+}
+
+impl Watch {
+    fn new(excuses: &Excuses, engine: &Engine) -> Self {
+        let mut own = Self::default();
+        for excuse in &excuses.current {
+            match (excuse.site(), excuse.site().switch().and_then(|it| engine.isolated(it))) {
+                (Site::Intent(_), _) => own.intents.push(excuse.scope()),
+                (_, Some(switch)) => own.isolated.push((switch, excuse.scope())),
+                (_, None) => own.any.push(excuse.scope()),
+            }
+        }
+        let lapsed = scope_of(excuses.lapses.iter().flat_map(|it| &it.excuses));
+        Self { any: vec![union(own.any.iter().chain([&lapsed]))], ..own }
+    }
+
+    fn for_step(&self, step: &Step, may_break_intents: bool) -> impl Iterator<Item = &Scope> {
+        let isolated = self.isolated.iter().filter(|it| !it.0.is_untouched_by(step));
+        let intents = self.intents.iter().filter(move |_| may_break_intents);
+        self.any.iter().chain(intents).chain(isolated.map(|it| &it.1))
+    }
 }
 
 impl Replay<'_> {
@@ -122,86 +125,64 @@ impl Replay<'_> {
         (from, window): (Position, &Window),
         (part, now): (&Scope, &mut Engine),
     ) -> Result<(), Unsupplied> {
-        let (scope, is_broad) = self.scope(window, now);
-        let scope = intersection(&scope, part);
+        let scope = intersection(&self.scope(window, now), part);
         if scope.ranges().is_empty()
             || !window.steps().any(|it| it.step.footprint().touches(&scope))
         {
             self.excuses.lapses.iter_mut().for_each(|it| it.edits.extend(window.edits_after(from)));
             return Ok(());
         }
-        // The whole shard has a snapshot.
-        let loaded = if is_broad { source.assignment.range.into() } else { scope.clone() };
-        let mut engine = source.engine(loaded, from, window).await?;
-        let mut narrow = scope_of(self.followed(false));
+        let mut engine = source.unproved_engine(scope.clone(), from, window).await?;
+        let mut watch = Watch::new(&self.excuses, &engine);
         for Placed { position, step, .. } in window.steps() {
             yield_now().await;
-            let expects = self.sweep.own_expects(position, &step);
-            let concerned =
-                if self.is_eventful(position, &step, &expects) { &scope } else { &narrow };
-            if !step.footprint().touches(concerned) {
+            let (expects, footprint) = (self.sweep.own_expects(position, &step), step.footprint());
+            let watched = || watch.for_step(&step, self.sweep.verdicts.may_break_intents(position));
+            let is_concerned = match self.is_eventful(&step, &expects) {
+                true => footprint.touches(&scope),
+                false => watched().any(|it| footprint.touches(it)),
+            };
+            if !is_concerned {
                 engine.apply(&step);
                 continue;
             }
             let expected = intersection(&expected_by(&step, &expects, now.network()), &scope);
-            let at = Position(position.0 - 1);
-            self.excuses.review(self.sweep, source, (&expected, at), &mut self.reviews).await?;
-            let excuses = self.excuses.current.clone();
-            let turn = Turn {
-                position,
-                step: &step,
-                expects: &expects,
-                before: engine.snapshot(),
-                excuses,
-            };
-            self.take(&turn, &mut engine, &expected);
-            narrow = scope_of(self.followed(false));
+            let (at, known) = (Position(position.0 - 1), union(watched().chain([&expected])));
+            self.has_given_up |= self.excuses.review(self.sweep, source, (&expected, at)).await?;
+            self.take((position, &step, &expects), &mut engine, [&known, &expected]);
+            watch = Watch::new(&self.excuses, &engine);
         }
         Ok(())
     }
 
-    /// Whether even wide excuses have to be carried across a step.
-    fn is_eventful(&self, position: Position, step: &Step, expects: &[Expect]) -> bool {
+    /// Whether a step may make or end excuses, whatever becomes of their faults.
+    fn is_eventful(&self, step: &Step, expects: &[Expect]) -> bool {
         !expects.is_empty()
+            || !step.edits.is_empty()
             || step.intents.is_some()
-            || self.sweep.verdicts.is_an_alarm(position, step)
             || self.excuses.writes.may_be_taken_back_by(step)
     }
 
-    fn followed(&self, is_eventful: bool) -> impl Iterator<Item = &Excuse> {
-        let own = self.excuses.current.iter().filter(move |it| is_eventful || !it.terms.is_wide);
-        own.chain(self.excuses.lapses.iter().flat_map(|it| &it.excuses))
-    }
-
     fn finish(self) -> (Excuses, bool) {
-        (self.excuses, self.has_given_up || self.reviews.has_given_up)
+        (self.excuses, self.has_given_up)
     }
 
-    /// The destinations whose excuses the steps may alter, and whether those may be most of the shard.
-    fn scope(&self, window: &Window, now: &Engine) -> (Scope, bool) {
-        let (mut routed, mut others, mut is_eventful, mut is_broad) =
-            (Vec::new(), Vec::new(), false, false);
-        for Placed { position, step, .. } in window.steps() {
+    /// The destinations whose excuses the steps may alter.
+    fn scope(&self, window: &Window, now: &Engine) -> Scope {
+        let (mut plain, mut all) = (Vec::new(), Vec::new());
+        for Placed { position, step, .. } in window.steps().filter(|it| it.position <= self.through)
+        {
             let expects = self.sweep.own_expects(position, &step);
-            is_eventful |= self.is_eventful(position, &step, &expects);
-            if !expects.is_empty() && position <= self.through {
-                let is_routed = step.footprint() != Footprint::Everything;
-                let is_plain = is_routed && expects.iter().all(|it| it.kind != Kind::Intent);
-                is_broad |= !is_routed && Expect::is_blanket(&expects);
-                if is_plain { &mut routed } else { &mut others }.push(expected_by(
-                    &step,
-                    &expects,
-                    now.network(),
-                ));
+            if !expects.is_empty() {
+                let is_breaking = self.sweep.verdicts.may_break_intents(position)
+                    && expects.iter().any(|it| it.kind == Kind::Intent);
+                let own = expected_by(&step, &expects, now.network());
+                if is_breaking { &mut all } else { &mut plain }.push(own);
             }
         }
-        let routed = if routed.len() > FEW_STEPS {
-            self.with_a_fault(now, &union(&routed))
-        } else {
-            union(&routed)
-        };
-        is_broad |= self.followed(is_eventful).any(|it| it.terms.is_wide);
-        (union(others.iter().chain([&routed, &scope_of(self.followed(is_eventful))])), is_broad)
+        all.extend((!plain.is_empty()).then(|| self.with_a_fault(now, &union(&plain))));
+        let lapsed = self.excuses.lapses.iter().flat_map(|it| &it.excuses);
+        union(all.iter().chain([&scope_of(self.excuses.current.iter().chain(lapsed))]))
     }
 
     /// The classes in which the sweep would keep an excuse.
@@ -217,34 +198,35 @@ impl Replay<'_> {
         union([&counted, &by_rules, &intersection(self.wanted, part)])
     }
 
-    /// Applies a step, whose `expect` may be about these destinations.
-    fn take(&mut self, turn: &Turn, engine: &mut Engine, expected: &Scope) {
-        let &Turn { position, step, expects, ref before, ref excuses } = turn;
-        let is_an_alarm = self.sweep.verdicts.is_an_alarm(position, step);
-        let watched = scope_of(excuses.iter().filter(|it| is_an_alarm || !it.terms.is_wide));
-        let carry = Carry {
-            excuses,
-            expects,
-            forgiving: &[],
-            part: &union([&watched, expected]),
-            only: None,
-        };
-        let mut carried = engine.apply_carrying(step, &carry, &mut self.visits[0]);
+    /// Applies a step. It may alter the excuses of a `part`, and its `expect` may be about some of that.
+    fn take(
+        &mut self,
+        (position, step, expects): (Position, &Step, &[Expect]),
+        engine: &mut Engine,
+        [part, expected]: [&Scope; 2],
+    ) {
+        let (verdicts, before) = (&self.sweep.verdicts, &engine.snapshot());
+        let excuses = &self.excuses.current.clone();
+        let lapsed = &verdicts.is_safe(position).then(|| self.excuses.lapsed()).unwrap_or_default();
+        let may_break_intents = verdicts.may_break_intents(position);
+        let carry = Carry { excuses, expects, forgiving: &[], part, lapsed, may_break_intents };
+        let mut carried = engine.apply_carrying(step, &carry);
         let known = self.excuses.current.len();
-        self.take_in(position, &mut carried);
+        excuses::update(&mut self.excuses.current, &mut carried);
+        let brought = carried.brought.into_iter().filter(|_| position <= self.through);
+        let brought =
+            brought.map(|(causes, extent)| Excuse::new(Terms::new(position, causes), extent));
+        self.excuses.current.extend(brought);
 
-        let rest = union([&carried.left, &carried.too_complex]);
-        let (mut lapsing, mut due, mut beside) =
-            (carried.overlapped, Scope::default(), carried.beside_a_mistake);
-        if !rest.ranges().is_empty() {
-            let (overlapped, doubted) = self.carry_the_rest(turn, &rest, is_an_alarm);
-            due = doubted;
-            lapsing = union([&lapsing, &overlapped, &due]);
-            beside = union([
-                &beside,
-                &self.excuse_the_rest(turn, engine, &intersection(&rest, expected)),
-            ]);
-        }
+        // For a class that is too complex, only the verdict can vouch.
+        self.has_given_up |= !carried.too_complex.ranges().is_empty();
+        let due = if verdicts.is_an_alarm(position, step) {
+            carried.too_complex
+        } else {
+            Scope::default()
+        };
+        excuses::remove(&mut self.excuses.current, &due, |_| true);
+        let (lapsing, beside) = (union([&carried.overlapped, &due]), carried.beside_a_mistake);
         for lapse in &mut self.excuses.lapses {
             lapse.due =
                 union([&lapse.due, &intersection(&carried.touched, &scope_of(&lapse.excuses))]);
@@ -271,82 +253,6 @@ impl Replay<'_> {
         if self.excuses.current != *excuses || !self.excuses.lapses.is_empty() {
             self.excuses.tidy();
         }
-    }
-
-    fn take_in(&mut self, position: Position, carried: &mut Carried) {
-        excuses::update(&mut self.excuses.current, carried);
-        let brought =
-            std::mem::take(&mut carried.brought).into_iter().filter(|_| position <= self.through);
-        let brought =
-            brought.map(|(causes, extent)| Excuse::new(Terms::new(position, causes), extent));
-        self.excuses.current.extend(brought);
-    }
-
-    fn walk_upstream(&mut self, turn: &Turn, site: &Site, part: &Scope) -> Carried {
-        let carry = Carry {
-            excuses: &turn.excuses,
-            expects: turn.expects,
-            forgiving: &[],
-            part,
-            only: Some(site),
-        };
-        let mut carried =
-            turn.before.snapshot().apply_carrying(turn.step, &carry, &mut self.visits[1]);
-        self.take_in(turn.position, &mut carried);
-        self.has_given_up |= !carried.too_complex.ranges().is_empty();
-        carried
-    }
-
-    /// Deals with the excuses of classes that weren't walked from all starts. Returns where a mistake
-    /// overlaps them, and where only a review can tell.
-    fn carry_the_rest(&mut self, turn: &Turn, rest: &Scope, is_an_alarm: bool) -> (Scope, Scope) {
-        let unwalked = excuses::within(&turn.excuses, rest);
-        let (mut overlapped, mut due) =
-            (Vec::new(), vec![scope_of(unwalked.iter().filter(|it| !it.terms.is_wide))]);
-        for site in BTreeSet::from_iter(unwalked.iter().map(Excuse::site)) {
-            let mut part = scope_of(unwalked.iter().filter(|it| it.site() == site));
-            if *site != Site::DeadEnd {
-                let own = turn.expects.iter().filter(|it| site.is_meant_by(it));
-                part = difference(&part, &wholly_covered(own, turn.before.network()));
-                if !is_an_alarm || part.ranges().is_empty() {
-                    continue;
-                }
-                let carried = self.walk_upstream(turn, site, &part);
-                part = union([&carried.left, &carried.too_complex]);
-                overlapped.push(carried.overlapped);
-            }
-            excuses::remove(&mut self.excuses.current, &part, |it| {
-                it.site == *site && it.made != turn.position
-            });
-            due.push(part);
-        }
-        (union(&overlapped), union(&due))
-    }
-
-    /// Returns where a mistake may stand beside what it excuses.
-    fn excuse_the_rest(&mut self, turn: &Turn, after: &Engine, part: &Scope) -> Scope {
-        if part.ranges().is_empty() || turn.position > self.through {
-            return Scope::default();
-        }
-        let audited = older::audit(turn, after, part, self.wanted);
-        let beside = scope_of(audited.excuses.iter().filter(|it| it.terms.hides_a_mistake));
-        for excuse in audited.excuses {
-            excuses::add_audited(&mut self.excuses.current, excuse);
-        }
-        let mut left = Vec::new();
-        for (site, shared) in audited.shared {
-            let own =
-                turn.excuses.iter().filter(|it| *it.site() == site).flat_map(|it| &it.headers);
-            let whole = own.filter(|it| it.matching == Match::ANY && it.except.is_empty());
-            let part = difference(&shared, &union(whole.map(|it| &it.within)));
-            if !part.ranges().is_empty() {
-                left.push(self.walk_upstream(turn, &site, &part).left);
-            }
-        }
-        let (within, through) = (union(&left), turn.position);
-        let unread = Unread { after: Position(through.0 - 1), through, within };
-        self.excuses.unread.extend((!unread.within.ranges().is_empty()).then_some(unread));
-        beside
     }
 
     /// An excuse covers only its own causes once any write is taken back, and ends with the last. A step

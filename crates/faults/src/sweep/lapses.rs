@@ -4,40 +4,17 @@
 //! before the mistake, and all that has changed since is taken as one step. Whatever has no finding that
 //! wasn't meant then is excused again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::slice::from_ref;
 
 use foldhash::HashSet;
-use hopcheck_engine::{Carry, Engine, Excused, Site};
-use hopcheck_model::{
-    Change, Expect, Header, KeyRange, Kind, Match, Name, Op, Position, Prefix, Reason, Scope, Seq,
-    Step, SwitchId, Tables, Violation,
-};
+use hopcheck_engine::{Carry, Engine};
+use hopcheck_model::{Change, Op, Position, Scope, Seq, Step, SwitchId, Tables};
 
+use super::Sweep;
 use super::excuses::{self, Excuse, Excuses, Lapse, scope_of};
 use super::ranges::{difference, intersection, union};
 use super::supply::{Source, Supplier, Unsupplied};
-use super::{Sweep, stand_in};
-use crate::probes::listed_prefixes;
-
-/// With new findings in more prefixes than this, the verdict clears none, and all are walked.
-const MOST_PREFIXES: usize = 32;
-/// Each takes three readings of its tables. The rest wait for the next sweep.
-const MOST_REVIEWS: usize = 32;
-
-/// What is left for some reviews.
-pub(super) struct Budget {
-    reviews: usize,
-    /// For walks from all starts, and from upstream of one site.
-    visits: [usize; 2],
-    pub has_given_up: bool,
-}
-
-impl Budget {
-    pub fn new(visits: [usize; 2]) -> Self {
-        Self { reviews: MOST_REVIEWS, visits, has_given_up: false }
-    }
-}
 
 impl Excuses {
     /// Keeps the excuses of some destinations as they were at a position, unless an earlier lapse has them.
@@ -57,7 +34,7 @@ impl Excuses {
 
     /// Keeps those that a step has just made beside a mistake. Once that is mended, more entries may come to them.
     pub fn lapse_as_made(&mut self, since: Position, part: &Scope) {
-        let made = self.current.iter().filter(|it| it.terms.made == since && !it.terms.is_wide);
+        let made = self.current.iter().filter(|it| it.terms.made == since);
         let excuses = excuses::within(&self.current, &intersection(&scope_of(made), part));
         if !excuses.is_empty() {
             self.lapses.push(Lapse {
@@ -70,25 +47,35 @@ impl Excuses {
         }
     }
 
-    /// Reviews what is due in a part, against the tables `at` a position.
+    /// The destinations all of whose excuses a review can bring back.
+    pub fn lapsed(&self) -> Scope {
+        let kept = || self.lapses.iter().filter(|it| !it.is_forgiving).flat_map(|it| &it.excuses);
+        let all = scope_of(kept());
+        let others = excuses::within(&self.current, &all).into_iter();
+        let others = others.map(|own| {
+            difference(&own.scope(), &scope_of(kept().filter(|it| it.terms == own.terms)))
+        });
+        difference(&all, &union(&Vec::from_iter(others)))
+    }
+
+    /// Reviews what is due in a part, against the tables `at` a position. Says whether some class was too complex.
     pub async fn review(
         &mut self,
         sweep: &Sweep,
         source: &mut Source<'_, impl Supplier>,
         (part, at): (&Scope, Position),
-        budget: &mut Budget,
-    ) -> Result<(), Unsupplied> {
+    ) -> Result<bool, Unsupplied> {
         let is_due = |it: &mut Lapse| !intersection(&it.due, part).ranges().is_empty();
-        let due = Vec::from_iter(self.lapses.extract_if(.., is_due).take(budget.reviews));
-        budget.reviews -= due.len();
+        let due = Vec::from_iter(self.lapses.extract_if(.., is_due));
+        let mut has_given_up = false;
         for mut lapse in due {
             let part = intersection(&lapse.due, part);
             let (engine, step) = net_change(sweep, source, &lapse, (&part, at)).await?;
-            self.current.extend(lapse.review((&engine, &step), &part, budget));
+            self.current.extend(lapse.review((&engine, &step), &part, &mut has_given_up));
             self.lapses.push(lapse);
         }
         excuses::tidy(&mut self.current);
-        Ok(())
+        Ok(has_given_up)
     }
 }
 
@@ -98,48 +85,30 @@ impl Lapse {
         &mut self,
         (engine, step): (&Engine, &Step),
         part: &Scope,
-        budget: &mut Budget,
+        has_given_up: &mut bool,
     ) -> Vec<Excuse> {
         let old = excuses::within(&self.excuses, part);
-        let (mut back, [spare, visits]) = (old.clone(), &mut budget.visits);
+        let mut back = old.clone();
         let forgiving =
             (0..old.len()).filter(|&it| self.is_forgiving && old[it].terms.made == self.since);
         let forgiving = &Vec::from_iter(forgiving);
-        let carry = Carry { excuses: &old, expects: &[], forgiving, part, only: None };
-        let mut carried = engine.snapshot().apply_carrying(step, &carry, spare);
+        let carry = Carry {
+            excuses: &old,
+            expects: &[],
+            forgiving,
+            part,
+            lapsed: &Scope::default(),
+            may_break_intents: true,
+        };
+        let mut carried = engine.snapshot().apply_carrying(step, &carry);
         // The mistake itself may have moved.
         carried.heirs.retain(|_, _| !self.is_forgiving);
         excuses::update(&mut back, &mut carried);
-        // Only a walk from all starts finds heirs.
-        let narrow = scope_of(old.iter().filter(|it| !it.terms.is_wide));
-        let (mut due, mut lasting) =
-            (vec![intersection(&carried.left, &narrow)], vec![carried.overlapped]);
-
-        let rest = union([&carried.left, &carried.too_complex]);
-        let (unwalked, mut cleared) = (excuses::within(&old, &rest), BTreeMap::new());
-        for site in BTreeSet::from_iter(unwalked.iter().map(Excuse::site)) {
-            let mut part = scope_of(unwalked.iter().filter(|it| it.site() == site));
-            if *site != Site::DeadEnd {
-                let cleared = cleared.entry(site.topic()).or_insert_with(|| {
-                    without_new_findings((engine, step), site.topic(), scope_of(&unwalked))
-                });
-                let carry = Carry { part: &difference(&part, cleared), only: Some(site), ..carry };
-                let mut own = engine.snapshot().apply_carrying(step, &carry, visits);
-                excuses::update(&mut back, &mut own);
-                budget.has_given_up |= !own.too_complex.ranges().is_empty();
-                part = union([&own.left, &own.too_complex]);
-                due.push(own.left);
-                lasting.push(own.overlapped);
-            }
-            excuses::remove(&mut back, &part, |it| it.site == *site);
-            lasting.push(part);
-        }
-        excuses::remove(
-            &mut self.excuses,
-            &difference(part, &union(lasting.iter().chain(&due))),
-            |_| true,
-        );
-        self.due = union(due.iter().chain([&difference(&self.due, part)]));
+        excuses::remove(&mut back, &carried.too_complex, |_| true);
+        *has_given_up |= !carried.too_complex.ranges().is_empty();
+        let lasting = union([&carried.overlapped, &carried.too_complex]);
+        excuses::remove(&mut self.excuses, &difference(part, &lasting), |_| true);
+        self.due = difference(&self.due, part);
         back
     }
 }
@@ -203,48 +172,4 @@ struct Difference {
 
 fn digest(switch: SwitchId, op: &Op) -> u128 {
     xxhash_rust::xxh3::xxh3_128(&postcard::to_allocvec(&(switch, op)).expect("it is plain data"))
-}
-
-/// Each witness's prefix is set aside as expected, until no other has a new finding.
-fn without_new_findings(
-    (engine, step): (&Engine, &Step),
-    topic: (Kind, Option<&Name>),
-    part: Scope,
-) -> Scope {
-    let (mut left, mut step) = (part.clone(), step.clone());
-    // A mistake counts even while nothing delivers its packets.
-    let mut after = engine.network().as_ref().clone();
-    step.edits.iter().for_each(|it| after.apply(it).expect("the log's edits were admitted"));
-    let stand_in = stand_in::wanting_all(&after, &part);
-    step.edits.extend(stand_in.edits);
-    step.changes.extend(stand_in.changes);
-    for _ in 0..MOST_PREFIXES {
-        let mut copy = engine.snapshot();
-        let judgement = copy.judge_within(&step, &part, &[]);
-        if judgement.doubt == Some(Reason::TooComplex) {
-            break;
-        }
-        // Audits take no notice of unmodelled rules, so a finding that is in doubt counts.
-        let all = judgement.violations.iter().chain(&judgement.suspected);
-        let (own, others): (Vec<_>, Vec<_>) = all.partition(|it| it.topic() == topic);
-        let is_sure = judgement.doubt.is_none();
-        if own.is_empty() || is_sure && !judgement.unexpected {
-            return left;
-        }
-        let expect = |it: &Violation, matching| Expect {
-            kind: it.kind,
-            matching,
-            intent: it.intent.clone(),
-        };
-        step.expect.extend(others.into_iter().map(|it| expect(it, Match::ANY)));
-        for witness in own {
-            let Header { vrf, family, dst, .. } =
-                witness.header.resolve(copy.network()).expect("the engine named it");
-            let named = listed_prefixes(witness).find(|it| it.holds(family, dst));
-            let prefix = named.unwrap_or(Prefix::host(family, dst));
-            left = difference(&left, &KeyRange::of(vrf, prefix).into());
-            step.expect.push(expect(witness, Match::route(vrf, prefix)));
-        }
-    }
-    Scope::default()
 }

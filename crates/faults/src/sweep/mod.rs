@@ -8,6 +8,9 @@
 //! its replica, and reads the steps between from a log node. Tables that no snapshot has come from
 //! there too, which only costs time. The leader asks and joins the answers.
 //!
+//! No budget bounds it: much work makes a sweep late, and never alters its answer. Only a class that is
+//! too complex for the engine is left in doubt.
+//!
 //! | module | job |
 //! |---|---|
 //! | `debts` | what is remembered from one sweep to the next |
@@ -19,7 +22,7 @@
 //! | `owing`, `leaks` | what that leaves owed, and what retires or pays it |
 //! | `ahead` | what is owed before a sweep has said so |
 //! | `expected` | the order of work for what was expected |
-//! | `expected`, `older`, `writes` | which faults each step expected, less older ones, and until when |
+//! | `excuses`, `writes` | which faults each step expected, less older ones, and until when |
 //! | `lapses` | which are expected again after a mistake has overlapped them |
 //! | `accepted` | the same, as earlier releases stored it |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
@@ -42,7 +45,6 @@ mod lapses;
 mod leaks;
 mod lookback;
 mod moves;
-mod older;
 mod owed;
 mod owing;
 mod ranges;
@@ -88,14 +90,10 @@ pub(crate) fn lost_by(switch: Option<&Name>) -> String {
 
 /// A sweep is told of so many witnesses, the newest. Claims and replays find what older ones show.
 const MOST_WITNESSES: usize = 10_000;
-/// The engine's visits for one sweep's replay, and again for its payments. They take some seconds.
-const MOST_VISITS: usize = 1_000_000;
 /// Verdicts are read so many positions at a time.
 const STRETCH: u64 = 16_384;
 /// A step that was placed under a waiver is logged no later than this after its end.
 const LOGGING_US: u64 = 1_000_000;
-
-const VISITS_FOR_EXCUSES: usize = 2_000_000;
 
 /// The question.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,13 +117,9 @@ pub struct Sweep {
     /// The steps that only took back changes which were never installed.
     #[serde(default)]
     pub retractions: BTreeSet<Position>,
-    /// Bounds the work on what was delivered.
-    pub most_visits: usize,
     targets: Vec<Target>,
     granted: Vec<Granted>,
     verdicts: Verdicts,
-    /// How many vertices each shard may walk to tell what is excused. The default takes some seconds.
-    pub visits_for_excuses: usize,
 }
 
 /// A waiver's entry, which the steps in `(after, through]` carry.
@@ -147,6 +141,8 @@ struct Verdicts {
     /// All that aren't safe, since the first step whose excuses have yet to be made. Each says whether
     /// all its findings are known, and expected or waived.
     alarms: Vec<(Position, bool)>,
+    /// Those of them that broke an intent, or may have.
+    breaking: Vec<Position>,
     witnesses: VecDeque<Witnessed>,
 }
 
@@ -174,7 +170,7 @@ pub struct Swept {
     pub too_complex: Vec<String>,
     /// Retention has dropped steps that no sweep had read. What they lost everywhere is unknown.
     pub has_gap: bool,
-    /// It took too long to work out what had been delivered, or was expected.
+    /// It was too complex to work out what had been delivered, or was expected.
     #[serde(default)]
     pub is_unsure: bool,
     /// The faults within the steps' own destinations, for root causes whose lists are cut short.
@@ -230,7 +226,9 @@ impl Sweep {
         (debts.load, debts.swept) = (load, debts.swept.max(oldest).min(at));
         let mut verdicts = Verdicts::read(ledger, network, debts.swept, at)?;
         let read = debts.excuses.unread.iter().map(|it| it.after).fold(debts.swept, Position::min);
-        verdicts.alarms.splice(..0, Verdicts::read(ledger, network, read, debts.swept)?.alarms);
+        let earlier = Verdicts::read(ledger, network, read, debts.swept)?;
+        verdicts.alarms.splice(..0, earlier.alarms);
+        verdicts.breaking.splice(..0, earlier.breaking);
         let mut granted = Vec::new();
         for waiver in waivers_in(head).into_iter().filter(|it| !it.is_for_unmodelled) {
             match ledger.position_at(waiver.expires_us.saturating_add(LOGGING_US)) {
@@ -254,11 +252,9 @@ impl Sweep {
             watches,
             lookbacks: Vec::new(),
             retractions: BTreeSet::new(),
-            most_visits: MOST_VISITS,
             targets,
             granted,
             verdicts,
-            visits_for_excuses: VISITS_FOR_EXCUSES,
         })
     }
 
@@ -352,6 +348,14 @@ impl Verdicts {
         self.may_have_lost(position) || self.looping.binary_search(&position).is_ok()
     }
 
+    fn is_safe(&self, position: Position) -> bool {
+        self.alarms.binary_search_by_key(&position, |it| it.0).is_err()
+    }
+
+    fn may_break_intents(&self, position: Position) -> bool {
+        self.breaking.binary_search(&position).is_ok()
+    }
+
     /// Whether a step may have a new finding that it didn't expect by itself.
     fn is_an_alarm(&self, position: Position, step: &Step) -> bool {
         let own = self.alarms.binary_search_by_key(&position, |it| it.0);
@@ -373,6 +377,8 @@ impl Verdicts {
         let is_known = judgement.doubt.is_none() && judgement.suspected.is_empty();
         self.alarms.push((position, is_known && !judgement.unexpected));
         let mut all = judgement.violations.iter().chain(&judgement.suspected);
+        let is_breaking = !is_known || all.clone().any(|it| it.kind == Kind::Intent);
+        self.breaking.extend(is_breaking.then_some(position));
         self.looping.extend(all.clone().any(|it| it.kind == Kind::Loop).then_some(position));
         if judgement.doubt == Some(Reason::TooComplex) || all.any(|it| it.kind == Kind::BlackHole) {
             self.losing.push(position);

@@ -66,7 +66,7 @@ pub(super) async fn sweep(
     let repaid = past.account.owed_or_repaid(KeyRange::ALL);
     let given_up = past.account.given_up();
     past.account.check_conditions(&all_claimed);
-    past.account.settle(&mut engine, &claims, sweep.most_visits);
+    past.account.settle(&mut engine, &claims);
     let gains = past.gains(&claims, &claimed, network);
     let (retired, owed) = (std::mem::take(&mut past.account.retired), past.account.close());
     // Nothing is due in a removed VRF, and no route to a loopback that is gone, until those are back.

@@ -334,11 +334,6 @@ impl Ender<'_> {
             let own = intersection(&destinations(&filter.matching, network), &said.unknown);
             own.ranges().iter().for_each(|&it| self.may_end(it, fields, &debt));
         }
-        for &range in said.doubted.ranges() {
-            for &(part, names) in self.names(range, None).iter() {
-                self.may_end(part, Fields::ALL, &self.occasion.debt(None, names));
-            }
-        }
         // A verdict's witness was delivered, even if no rule seemed to claim it.
         let Some(&Witnessed { header, lost: Some(dst), .. }) = witness else { return };
         let host = host_of(&header);

@@ -1,6 +1,6 @@
 //! Drops, at the end of a sweep, the debts that are paid or were never due.
 
-use hopcheck_engine::{Bounded, Engine, Fields, Inquiry};
+use hopcheck_engine::{Bounded, Engine, FieldSets, Fields};
 use hopcheck_model::{KeyRange, Scope};
 
 use super::{Account, Condition, Debt};
@@ -54,12 +54,10 @@ impl Account {
         }
     }
 
-    /// An unpaid debt with no loss is silent, so payments past the bound only wait.
-    pub fn settle(&mut self, engine: &mut Engine, claims: &Claims, most_visits: usize) {
+    pub fn settle(&mut self, engine: &mut Engine, claims: &Claims) {
         let network = engine.network().clone();
         let mut used = Vec::new();
-        // What is near comes first, so that no standing outage keeps it waiting.
-        let mut visits = most_visits;
+        // What is near is quick to ask, and mostly leaves nothing.
         for ask in [Engine::delivered_near, Engine::delivered_by] {
             for (&switch, claimed) in &claims.by_switch {
                 let own = claimed.ranges().iter().flat_map(|&range| {
@@ -68,8 +66,7 @@ impl Account {
                 });
                 let own = Scope::from_iter(own);
                 match engine.has_filters(switch) {
-                    true => self
-                        .pay_by(&own, (&mut visits, &mut used), |it| ask(engine, switch, &own, it)),
+                    true => self.pay_by(&own, &mut used, |it| ask(engine, switch, &own, it)),
                     false => own.ranges().iter().for_each(|&it| self.pay(it, Fields::ALL)),
                 }
             }
@@ -80,7 +77,6 @@ impl Account {
             let owed = account.deliveries(KeyRange::ALL, |_| true);
             difference(&intersection(&owed, scope), &unmodelled)
         };
-        visits = most_visits;
         for (&switch, relayed) in &claims.relayed {
             let own = Scope::from_iter(
                 relayed
@@ -89,12 +85,10 @@ impl Account {
                     .flat_map(|&it| self.deliveries(it, |_| true).ranges().to_vec()),
             );
             let own = difference(&own, &union([&unmodelled, &claims.links_of(switch, &own)]));
-            self.pay_by(&own, (&mut visits, &mut used), |it| {
-                engine.delivered_near(switch, &own, it)
-            });
+            self.pay_by(&own, &mut used, |it| engine.delivered_near(switch, &own, it));
         }
         let own = unpaid(self, &union([&claims.rewritten, &claims.diverting]));
-        self.pay_by(&own, (&mut visits, &mut used), |it| engine.delivered(&own, it));
+        self.pay_by(&own, &mut used, |it| engine.delivered(&own, it));
 
         let is_open = |it: &Debt| !it.is_firm || it.ending == Ending::Lost;
         let used =
@@ -117,15 +111,13 @@ impl Account {
     fn pay_by(
         &mut self,
         part: &Scope,
-        (visits, used): (&mut usize, &mut Vec<KeyRange>),
-        ask: impl FnOnce(&mut Inquiry) -> Bounded<1>,
+        used: &mut Vec<KeyRange>,
+        ask: impl FnOnce(&mut FieldSets) -> Bounded<1>,
     ) {
-        if part.ranges().is_empty() || *visits == 0 {
+        if part.ranges().is_empty() {
             return;
         }
-        let mut inquiry = Inquiry { sets: std::mem::take(&mut self.sets), visits: *visits };
-        let [pieces] = ask(&mut inquiry).found;
-        Inquiry { sets: self.sets, visits: *visits } = inquiry;
+        let [pieces] = ask(&mut self.sets).found;
         pieces.iter().for_each(|it| self.pay(it.range, it.fields));
         used.extend(pieces.iter().map(|it| it.range));
     }

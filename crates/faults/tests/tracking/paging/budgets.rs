@@ -1,24 +1,19 @@
-//! With more classes than a sweep can walk, no outage is silent, and what was expected comes to be.
+//! However many classes and steps a sweep has, no outage is silent, and nothing else pages.
 
 use hopcheck_model::Kind;
 use serde_json::json;
 
 use super::cases::Scene;
-use super::fabric::{Fabric, LEAVES, RACKS, expect, via};
+use super::fabric::{Fabric, LEAVES, RACKS, SPINES, expect, via};
 use super::many::{ALL, overlap, subnets, with_subnets};
 use super::overlaps::{filter, unfilter};
 use super::world::{port, route, unroute};
-
-/// Enough for a few dozen classes.
-const VISITS: Option<usize> = Some(1000);
 
 /// leaf3 has many subnets.
 fn fabric(subnets: &[String]) -> Scene {
     let fabric =
         subnets.iter().fold(Fabric::new(), |own, it| own.with(LEAVES[2], via(it, &["h1"])));
-    let mut scene = fabric.scene();
-    scene.leader.visits = VISITS;
-    scene
+    fabric.scene()
 }
 
 fn uplinks(up: bool) -> Vec<serde_json::Value> {
@@ -80,12 +75,11 @@ fn a_prefix_that_comes_into_use_does_not_page_for_a_drained_leaf() {
 }
 
 #[test]
-fn later_sweeps_finish_telling_expected_headers_from_older_ones() {
+fn one_sweep_tells_expected_headers_from_older_ones() {
     let mut scene = with_subnets(&subnets(200));
     let web = |way| filter("web", json!({"dst": ALL, "dport": 80}), json!({"ports": [way]}));
     scene.world.submit("tor1", vec![web("up1")]);
     assert_eq!(scene.settle(), 1);
-    scene.leader.visits = VISITS;
     scene.world.submit_expecting(
         "tor1",
         vec![route(ALL, json!({"ports": ["up1"]}))],
@@ -97,18 +91,90 @@ fn later_sweeps_finish_telling_expected_headers_from_older_ones() {
         scene.round();
         assert_ne!(scene.leader.paged.len(), 0, "port 80 was lost before");
     }
-    assert!(scene.leader.is_unchecked, "one sweep wasn't enough");
+    assert!(!scene.leader.is_unchecked);
     scene.world.submit("tor1", vec![web("up2")]);
     assert_eq!(scene.settle(), 0);
 }
 
 #[test]
-fn and_reviewing_an_overlap() {
-    let mut scene = with_subnets(&subnets(2600));
-    scene.leader.visits = VISITS;
-    let mut scene = overlap(scene, true);
+fn one_reviews_a_whole_overlap() {
+    let mut scene = overlap(with_subnets(&subnets(2600)), true);
     scene.world.submit("tor1", vec![unfilter("all")]);
     assert_ne!(scene.settle(), 0, "a few prefixes still have the mistake");
     scene.world.submit("tor1", vec![unfilter("few")]);
     assert_eq!(scene.settle(), 0);
+}
+
+fn is_critical(scene: &mut Scene) -> bool {
+    scene.settle();
+    assert!(!scene.leader.is_unchecked);
+    scene.leader.paged("severity").contains("critical")
+}
+
+fn host(number: usize) -> String {
+    format!("10.64.{}.{}/32", number / 256, number % 256)
+}
+
+/// leaf2 translates so many addresses to a host of leaf1.
+fn translating(count: usize) -> Fabric {
+    let nat = |it| route(&host(it), json!({"set": {"dst": "10.1.1.5"}}));
+    let fabric = Fabric::new().with("leaf2", route(ALL, "deny".into()));
+    (0..count).fold(fabric, |own, it| own.and("leaf2", nat(it)))
+}
+
+#[test]
+fn a_port_that_never_worked_is_not_owed_after_hundreds_of_outages_in_one_sweep() {
+    let dead = filter("dead", json!({"dst": ALL, "dport": 80}), "discard".into());
+    let mut scene = translating(400).with_firewall().and("leaf2", dead).scene();
+    assert!(!is_critical(&mut scene));
+    for is_up in [false, true].repeat(150).into_iter().chain([false]) {
+        scene.world.submit("leaf1", port("h1", is_up));
+    }
+    assert!(is_critical(&mut scene));
+    scene.world.submit("leaf1", port("h1", true));
+    assert!(!is_critical(&mut scene));
+}
+
+#[test]
+fn the_last_of_very_many_translations_is_owed_behind_a_deny_that_names_no_destination() {
+    const COUNT: usize = 30_000;
+    let mut scene = translating(COUNT).scene();
+    scene.world.submit("leaf1", vec![filter("all", json!({}), "deny".into())]);
+    assert!(!is_critical(&mut scene));
+    scene.world.submit("leaf2", vec![route(&host(COUNT - 1), "discard".into())]);
+    assert!(is_critical(&mut scene));
+}
+
+/// leaf3 has all addresses, in very many classes.
+fn wide() -> (Fabric, Vec<String>) {
+    let all = Vec::from_iter(subnets(8000).into_iter().chain([ALL.into()]));
+    let fabric = Fabric::new().with("leaf3", via(ALL, &["h1"]));
+    (all.iter().fold(fabric, |own, it| own.and("leaf3", via(it, &["h1"]))), all)
+}
+
+#[test]
+fn traffic_that_is_let_into_a_wide_expected_fault_while_nothing_delivers_it_pages_later() {
+    let ((fabric, all), meant) = (wide(), Some(expect(Kind::BlackHole, ALL)));
+    let fence = filter("fence", json!({"dst": all[7999]}), "deny".into());
+    let mut scene = fabric.and("leaf2", fence).scene();
+    for spine in SPINES {
+        scene.world.submit_with(spine, vec![route(ALL, "discard".into())], meant.clone());
+    }
+    scene.world.submit_with("leaf3", vec![route(&all[7999], "deny".into())], meant);
+    assert_eq!(scene.settle(), 0);
+    assert!(scene.world.submit("leaf2", vec![unfilter("fence")]).violations.is_empty());
+    assert_eq!(scene.settle(), 0);
+    assert!(scene.world.submit("leaf3", vec![via(&all[7999], &["h1"])]).violations.is_empty());
+    assert!(is_critical(&mut scene));
+}
+
+#[test]
+fn a_wide_expected_dead_end_stays_silent_when_a_safe_step_moves_it() {
+    let mut scene = wide().0.scene();
+    scene.world.submit_with("leaf3", port("h1", false), Some(expect(Kind::BlackHole, "0.0.0.0/0")));
+    assert_eq!(scene.settle(), 0);
+    for spine in SPINES {
+        assert!(scene.world.submit(spine, vec![unroute(ALL)]).violations.is_empty());
+        assert_eq!(scene.settle(), 0);
+    }
 }

@@ -31,10 +31,6 @@ struct Mix {
     has_a_leak: bool,
     /// The first rack denies hundreds of sources.
     has_a_blocklist: bool,
-    /// A sweep can walk only one class of each sort to tell what is excused.
-    is_starved: bool,
-    /// Nor more to tell what is owed. It then says that a page may be needless.
-    is_unsure: bool,
 }
 
 const PLAIN: Mix = Mix {
@@ -42,19 +38,16 @@ const PLAIN: Mix = Mix {
     has_uplink_shuts: false,
     has_a_leak: false,
     has_a_blocklist: false,
-    is_starved: false,
-    is_unsure: false,
 };
 const FIREWALLED: Mix = Mix { is_firewalled: true, ..PLAIN };
 const LEAKY: Mix = Mix { has_a_leak: true, has_uplink_shuts: true, ..PLAIN };
 const BLOCKLISTED: Mix = Mix { has_a_blocklist: true, ..PLAIN };
-const STARVED: Mix = Mix { has_uplink_shuts: true, is_starved: true, ..PLAIN };
+const SHUTTING: Mix = Mix { has_uplink_shuts: true, ..PLAIN };
 
 struct Trial {
     scene: Scene,
     switches: Vec<&'static str>,
     mix: Mix,
-    was_unchecked: bool,
     has_a_bridge: bool,
     stories: Stories,
     undos: Vec<Step>,
@@ -88,23 +81,19 @@ impl Trial {
         let mut scene = fabric.scene();
         // No page depends on the faults' histories, and exact ones take most of the time.
         scene.leader.tracker.limits.whole = 0;
-        scene.leader.visits = mix.is_starved.then_some(1);
-        scene.leader.visits_for_debts = mix.is_unsure.then_some(1);
         if seed.is_multiple_of(3) {
             let intent =
                 json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[1]}});
             scene.world.declare(&intent);
         }
         let rewritten = [VIP, TUNNELLED[0], TUNNELLED[1]];
-        let mut stories =
+        let stories =
             Stories::new(headers.into_iter(), &scene.world.oracle, &rewritten, Some(AGGREGATE));
-        stories.is_starved = mix.is_starved;
         Self {
             stories,
             scene,
             switches: fabric.tables.iter().map(|it| it.0).collect(),
             mix,
-            was_unchecked: false,
             has_a_bridge,
             undos: Vec::new(),
             rng: StdRng::seed_from_u64(seed),
@@ -225,7 +214,9 @@ impl Trial {
     /// Returns how many headers had to page, and how many to be silent although they had a finding.
     fn judge(&mut self) -> Result<[usize; 2], String> {
         self.scene.settle();
-        self.was_unchecked |= self.scene.leader.is_unchecked;
+        if self.scene.leader.is_unchecked {
+            return Err("a sweep was unsure".into());
+        }
         let mut counts = [0; 2];
         for kind in KINDS {
             let alerts = self.scene.leader.paged.values();
@@ -250,7 +241,7 @@ impl Trial {
                 counts[1] +=
                     usize::from(due == Due::No && story.findings.keys().any(|it| it.kind == kind));
             }
-            for alert in alerts.filter(|_| !(self.mix.is_unsure && self.was_unchecked)) {
+            for alert in alerts {
                 let due_of = |dst: Prefix| {
                     let own = self.stories.all.keys().filter(|it| dst.holds(it.family, it.dst));
                     // One that is wider than any route also has addresses that aren't judged.
@@ -323,7 +314,7 @@ fn so_it_is_beside_a_rack_that_admits_only_its_uplinks() {
 
 #[test]
 fn so_it_is_when_uplinks_are_shut() {
-    check_all(Mix { has_uplink_shuts: true, ..PLAIN });
+    check_all(SHUTTING);
 }
 
 #[test]
@@ -339,21 +330,6 @@ fn so_it_is_with_a_leak() {
 #[test]
 fn so_it_is_with_hundreds_of_denied_sources() {
     check_all_but(BLOCKLISTED, &[0]);
-}
-
-#[test]
-fn so_it_is_with_tiny_budgets() {
-    check_all(STARVED);
-}
-
-#[test]
-fn so_it_is_with_all_of_that() {
-    check_all(Mix { has_uplink_shuts: true, is_starved: true, ..FIREWALLED });
-}
-
-#[test]
-fn every_outage_pages_although_sweeps_cannot_tell_what_is_owed() {
-    check_all(Mix { has_uplink_shuts: true, is_starved: true, is_unsure: true, ..FIREWALLED });
 }
 
 #[test]
@@ -402,19 +378,18 @@ fn a_port_that_was_retired_is_no_part_of_a_later_outage() {
 }
 
 #[test]
-fn an_expected_shut_past_the_budget_hides_no_later_outage() {
-    check(17171, Mix { has_uplink_shuts: true, is_starved: true, is_unsure: true, ..FIREWALLED })
-        .unwrap();
+fn an_expected_shut_hides_no_later_outage() {
+    check(17171, Mix { is_firewalled: true, ..SHUTTING }).unwrap();
 }
 
 #[test]
 fn a_port_that_was_always_denied_is_no_part_of_the_outage_of_a_translated_address() {
-    check(40548, Mix { is_firewalled: true, ..STARVED }).unwrap();
+    check(40548, Mix { is_firewalled: true, ..SHUTTING }).unwrap();
 }
 
 #[test]
-fn tunnelled_packets_that_are_steered_into_an_expected_fault_page_past_the_budget() {
-    check(17267, Mix { is_firewalled: true, ..STARVED }).unwrap();
+fn tunnelled_packets_that_are_steered_into_an_expected_fault_page() {
+    check(17267, Mix { is_firewalled: true, ..SHUTTING }).unwrap();
 }
 
 /// In this and the next five, a mistake has ended and no sweep has seen that yet.
@@ -455,15 +430,13 @@ fn known_issue_so_should_a_broken_intent() {
 }
 
 #[test]
-#[should_panic = "the black_hole of 203.0.113.7:443 is silent"]
-fn known_issue_an_expected_loss_that_cuts_off_should_page_beside_a_loop_past_the_budget() {
-    check(40648, Mix { is_firewalled: true, ..STARVED }).unwrap();
+fn an_expected_loss_that_cuts_off_pages_beside_a_loop() {
+    check(40648, Mix { is_firewalled: true, ..SHUTTING }).unwrap();
 }
 
 #[test]
-#[should_panic = "a needless page, of {No: 203.0.113.7/32}"]
-fn known_issue_a_translated_address_should_be_silent_after_a_mistake_past_the_budget() {
-    check(30515, STARVED).unwrap();
+fn a_translated_address_is_silent_after_a_mistake() {
+    check(30515, SHUTTING).unwrap();
 }
 
 #[test]
@@ -479,9 +452,8 @@ fn known_issue_an_expected_inconsistency_should_be_silent_after_mistakes() {
 }
 
 #[test]
-#[should_panic = "the black_hole of 10.1.2.0:80 is silent"]
-fn known_issue_a_loss_that_moves_into_an_expected_fault_should_page_past_the_budget() {
-    check(263, STARVED).unwrap();
+fn a_loss_that_moves_into_an_expected_fault_pages() {
+    check(263, SHUTTING).unwrap();
 }
 
 #[test]

@@ -24,9 +24,6 @@ pub struct Leader {
     swept: Option<Swept>,
     /// Where the shards are cut.
     pub cuts: Vec<Key>,
-    /// What each may walk in a sweep, if that isn't the default.
-    pub visits: Option<usize>,
-    pub visits_for_debts: Option<usize>,
     /// What the webhook takes to be firing: each alert, by its labels.
     pub paged: BTreeMap<String, Value>,
     /// Whether it takes `HopcheckUnchecked` to be, which isn't among those.
@@ -54,8 +51,6 @@ impl Leader {
             outbox,
             swept,
             cuts,
-            visits: None,
-            visits_for_debts: None,
             paged,
             is_unchecked: false,
             is_overtaxed: false,
@@ -243,13 +238,11 @@ impl Leader {
             && !self.is_overtaxed
             && self.pages.needs_a_sweep(&head, &conditions)
         {
-            let mut sweep = self
+            let sweep = self
                 .pages
                 .begin_sweep(&head, &conditions)
                 .into_sweep(ledger, head.stored, &self.uninstalled)
                 .unwrap();
-            sweep.most_visits = self.visits_for_debts.unwrap_or(sweep.most_visits);
-            sweep.visits_for_excuses = self.visits.unwrap_or(sweep.visits_for_excuses);
             let swept = sweep.run_on(ledger, &self.cuts).unwrap();
             for Found { fault, origin, .. } in &swept.found {
                 let (addresses, header) = (&fault.witness.addresses, fault.witness.header.dst);

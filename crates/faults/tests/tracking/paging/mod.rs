@@ -38,7 +38,6 @@ mod stories;
 mod unheard;
 mod uninstalled;
 mod unmodelled;
-mod unsure;
 mod unswept;
 mod upgrades;
 mod world;

@@ -34,8 +34,6 @@ pub struct Story {
 
 pub struct Stories {
     pub all: BTreeMap<Header, Story>,
-    /// Past its budget a sweep takes a fault that has ended and come back as it was expected for the same one.
-    pub is_starved: bool,
     /// Prefixes whose headers may be rewritten, so that any rule can bear on them.
     rewritten: Vec<Prefix>,
     /// A switch with just this route delivers nothing that is another's.
@@ -62,7 +60,6 @@ impl Stories {
             rewritten: rewritten.iter().map(|it| it.parse().unwrap()).collect(),
             bridge: bridge.map(|it| it.parse().unwrap()),
             undos: Vec::new(),
-            is_starved: false,
         };
         own.follow(oracle, &Step::default(), &Step::default());
         own
@@ -110,7 +107,7 @@ impl Stories {
                 expects.iter().any(|it| it.matching.holds(header))
                     && undos.iter().any(|it| is_rewritten || it.bears_on(header))
             });
-            if !stands || !self.is_starved && story.findings.values().all(|&it| it == Due::No) {
+            if !stands || story.findings.values().all(|&it| it == Due::No) {
                 story.hidden.clear();
             }
             story.lacks_a_route = ends.iter().any(|it| it.1 == End::NoRoute);
