@@ -78,6 +78,10 @@ pub struct Carried {
     pub too_complex: Scope,
     /// Where a mistake has joined an excused cause, or taken over one of its findings.
     pub overlapped: Scope,
+    /// By an excuse's index: those of its headers for which a mistake of its own kind has done that.
+    pub lapsed: BTreeMap<usize, Extent>,
+    /// Where the step has begun a finding of an excuse's kind for its headers, even if nothing delivers them.
+    pub worsened: Scope,
     /// Where the step has brought a cause for headers that have an unexcused one too.
     pub beside_a_mistake: Scope,
     /// By an excuse's index: the destinations of which it loses headers, and what it keeps there.
@@ -91,6 +95,7 @@ pub struct Carried {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Outcome {
     Shrunk(usize),
+    Lapsed(usize),
     Heir(usize, SiteCauses),
     Brought(SiteCauses),
 }
@@ -99,7 +104,7 @@ enum Outcome {
 #[derive(Default)]
 struct Outcomes {
     sets: Vec<(Outcome, Set)>,
-    is_overlapped: bool,
+    is_worsened: bool,
     is_beside_a_mistake: bool,
 }
 
@@ -134,7 +139,7 @@ impl<E: Excused> Walk<'_, E> {
         let part =
             Scope::from_iter(touched.ranges().iter().flat_map(|&it| self.carry.part.within(it)));
         let areas = clip_to(&part, areas).into_iter().map(|it| Area { focus: None, ..it });
-        let [mut walked, mut too_complex, mut overlapped, mut beside]: [Vec<KeyRange>; 4] =
+        let [mut walked, mut too_complex, mut worsened, mut beside]: [Vec<KeyRange>; 4] =
             Default::default();
         let mut found = BTreeMap::<Outcome, (Vec<KeyRange>, BTreeMap<_, Vec<KeyRange>>)>::new();
         for class in areas.flat_map(|it| it.classes(plane)) {
@@ -158,12 +163,12 @@ impl<E: Excused> Walk<'_, E> {
                     outcomes,
                 ))
             });
-            let Some((outcomes, Outcomes { is_overlapped, is_beside_a_mistake, .. })) = outcomes
+            let Some((outcomes, Outcomes { is_worsened, is_beside_a_mistake, .. })) = outcomes
             else {
                 too_complex.extend(own.ranges());
                 continue;
             };
-            overlapped.extend(own.ranges().iter().filter(|_| is_overlapped));
+            worsened.extend(own.ranges().iter().filter(|_| is_worsened));
             beside.extend(own.ranges().iter().filter(|_| is_beside_a_mistake));
             let key = |&dst: &u128| Key { dst, ..class.dest.first() };
             for (outcome, matches) in outcomes {
@@ -175,14 +180,17 @@ impl<E: Excused> Walk<'_, E> {
                 }
             }
         }
-        let [walked, too_complex, overlapped, beside_a_mistake] =
-            [walked, too_complex, overlapped, beside].map(Scope::from_iter);
+        let [walked, too_complex, worsened, beside_a_mistake] =
+            [walked, too_complex, worsened, beside].map(Scope::from_iter);
+        let lapsed = found.iter().filter(|it| matches!(it.0, Outcome::Lapsed(_)));
+        let overlapped = lapsed.flat_map(|(_, (classes, _))| classes).copied().collect();
         let left = without(&part, &walked);
         let mut carried = Carried {
             touched,
             left,
             too_complex,
             overlapped,
+            worsened,
             beside_a_mistake,
             ..Carried::default()
         };
@@ -193,6 +201,7 @@ impl<E: Excused> Walk<'_, E> {
                 Outcome::Shrunk(at) => {
                     _ = carried.shrunk.insert(at, (Scope::from_iter(classes), extent))
                 }
+                Outcome::Lapsed(at) => _ = carried.lapsed.insert(at, extent),
                 Outcome::Heir(at, causes) => _ = carried.heirs.insert((at, causes), extent),
                 Outcome::Brought(causes) => _ = carried.brought.insert(causes, extent),
             }
@@ -285,6 +294,8 @@ struct Standing<'a> {
     brought: Set,
     /// It has a part in a finding that wasn't meant.
     tainted: Set,
+    /// It has a part in a new finding.
+    fresh: Set,
 }
 
 impl<E: Excused> Case<'_, E> {
@@ -322,10 +333,13 @@ impl<E: Excused> Case<'_, E> {
         let failing = Vec::from_iter(failing);
         let mistaken = bdd.union(&failing);
         let failing = after.findings(bdd, &failing);
+        let mut overlapped = Set::NONE;
         for (mark, &set) in &failing {
             let taken_over = bdd.and(set, get(&meant, mark));
-            outcomes.is_overlapped |= !bdd.minus(taken_over, get(&unmeant, mark)).is_empty();
+            bdd.grow_by_excess(&mut overlapped, taken_over, get(&unmeant, mark));
         }
+        let fresh = bdd.union(&Vec::from_iter(sites.values().map(|it| it.fresh)));
+        outcomes.is_worsened |= self.excused.iter().any(|it| !bdd.and(it.1, fresh).is_empty());
 
         let (covered, is_whole) = (self.covered(bdd, |_| true), self.carry.only.is_none());
         let is_sought = |site: &Site| self.carry.only.is_none_or(|it| it == site);
@@ -339,7 +353,6 @@ impl<E: Excused> Case<'_, E> {
         }
         // The stored excuses don't shrink for a VRF that comes back, whose findings are all new.
         if !self.comparison.sides.before.view.network.has_vrf(class.dest.vrf) {
-            outcomes.is_overlapped = false;
             return;
         }
         for &(index, own) in &self.excused {
@@ -351,11 +364,15 @@ impl<E: Excused> Case<'_, E> {
                 let fine = bdd.or(kept, extended);
                 let lost = bdd.minus(stands, fine);
                 let (left, joined) = (bdd.minus(own, lost), bdd.minus(lost, brought));
-                outcomes.is_overlapped |= !bdd.and(own, joined).is_empty();
+                let joined = bdd.and(own, joined);
+                bdd.grow_by(&mut overlapped, joined);
                 let left = if bdd.and(left, stands).is_empty() { Set::NONE } else { left };
                 outcomes.sets.extend((left != own).then_some((Outcome::Shrunk(index), left)));
             }
         }
+        let lapsed =
+            self.excused.iter().map(|it| (Outcome::Lapsed(it.0), bdd.and(it.1, overlapped)));
+        outcomes.sets.extend(lapsed.filter(|it| !it.1.is_empty()));
         if is_whole {
             self.add_heirs(bdd, before, &sites, outcomes);
             let is_dead = |it: &Marks| get(it, &Mark::Other(Finding::DeadEnd));
@@ -430,7 +447,8 @@ impl<E: Excused> Case<'_, E> {
         }
         let older_at = BTreeMap::from_iter(older.iter().map(|it| (&it.0.cause, it.1)));
         for (&site, it) in &mut sites {
-            (it.kept, it.tainted) = (bdd.minus(it.stands, worse[site]), tainted[site]);
+            it.kept = bdd.minus(it.stands, worse[site]);
+            (it.tainted, it.fresh) = (tainted[site], fresh[site]);
             let mut joined = Set::NONE;
             for root in &it.roots {
                 let again = bdd.and(root.stands, get(&older_at, &&root.cause));
@@ -453,7 +471,7 @@ impl<E: Excused> Case<'_, E> {
             };
             let renamed = bdd.minus(named, stood);
             let meant_by_name = bdd.or(renamed, repeated);
-            let own = bdd.or(fresh[site], meant_by_name);
+            let own = bdd.or(it.fresh, meant_by_name);
             it.brought = bdd.and(open, own);
         }
         sites

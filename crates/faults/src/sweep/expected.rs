@@ -145,7 +145,10 @@ impl Replay<'_> {
             }
             let expected = intersection(&expected_by(&step, &expects, now.network()), &scope);
             let at = Position(position.0 - 1);
-            self.excuses.review(self.sweep, source, (&expected, at), &mut self.reviews).await?;
+            let alarm = (&*step, self.sweep.verdicts.is_an_alarm(position, &step));
+            let worsened = self.excuses.lapses_worsened_by(alarm, &engine, &mut self.visits[0]);
+            let due = union([&expected, &worsened]);
+            self.excuses.review(self.sweep, source, (&due, at), &mut self.reviews).await?;
             let excuses = self.excuses.current.clone();
             let turn = Turn {
                 position,
@@ -337,7 +340,7 @@ impl Replay<'_> {
         for (site, shared) in audited.shared {
             let own =
                 turn.excuses.iter().filter(|it| *it.site() == site).flat_map(|it| &it.headers);
-            let whole = own.filter(|it| it.matching == Match::ANY && it.except.is_empty());
+            let whole = own.filter(|it| it.has_all_fields());
             let part = difference(&shared, &union(whole.map(|it| &it.within)));
             if !part.ranges().is_empty() {
                 left.push(self.walk_upstream(turn, &site, &part).left);

@@ -30,6 +30,15 @@ impl Headers {
         Self { matching: self.matching, within, except: self.except.clone() }
     }
 
+    pub fn has_all_fields(&self) -> bool {
+        self.matching == Match::ANY && self.except.is_empty()
+    }
+
+    /// False in doubt.
+    pub fn has_the_fields_of(&self, other: &Self) -> bool {
+        self.has_all_fields() || self.to(Scope::default()) == other.to(Scope::default())
+    }
+
     pub fn hold(&self, header: &Header) -> bool {
         self.matching.holds(header)
             && self.within.holds(Key::of(header))

@@ -3,6 +3,9 @@
 //! The present tables can't say which findings were meant. So a [`Lapse`] keeps the excuses as they were
 //! before the mistake, and all that has changed since is taken as one step. Whatever has no finding that
 //! wasn't meant then is excused again.
+//!
+//! That can't tell a finding that has lasted from one that has ended and come back. So a lapse is reviewed
+//! before each step that begins a finding, and lasts only for the headers that a mistake still overlaps.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice::from_ref;
@@ -44,8 +47,10 @@ impl Excuses {
     pub fn lapse(&mut self, (since, excuses): (Position, &[Excuse]), part: &Scope, due: &Scope) {
         let mut own = excuses::within(excuses, part);
         for kept in self.lapses.iter().flat_map(|it| &it.excuses) {
-            if own.iter().any(|it| it.terms == kept.terms) {
-                excuses::remove(&mut own, &kept.scope(), |it| *it == kept.terms);
+            let alike = own.iter_mut().filter(|it| it.terms == kept.terms);
+            for part in alike.flat_map(|it| &mut it.headers) {
+                let wider = kept.headers.iter().filter(|it| it.has_the_fields_of(part));
+                part.within = difference(&part.within, &union(wider.map(|it| &it.within)));
             }
         }
         let part = scope_of(&own);
@@ -68,6 +73,26 @@ impl Excuses {
                 due: Scope::default(),
             });
         }
+    }
+
+    /// Where a step begins a finding that a lapse would take for its own, if its mistake has ended since its
+    /// last review. A step that `is_an_alarm` is taken to do that wherever it isn't walked.
+    pub fn lapses_worsened_by(
+        &self,
+        (step, is_an_alarm): (&Step, bool),
+        before: &Engine,
+        visits: &mut usize,
+    ) -> Scope {
+        let part = &union(self.lapses.iter().map(|it| &it.due));
+        if part.ranges().is_empty() {
+            return Scope::default();
+        }
+        let all = self.lapses.iter().flat_map(|it| excuses::within(&it.excuses, &it.due));
+        let excuses = &Vec::from_iter(all);
+        let carry = Carry { excuses, expects: &[], forgiving: &[], part, only: None };
+        let carried = before.snapshot().apply_carrying(step, &carry, visits);
+        let unwalked = [&carried.left, &carried.too_complex].into_iter().filter(|_| is_an_alarm);
+        union(unwalked.chain([&carried.worsened]))
     }
 
     /// Reviews what is due in a part, against the tables `at` a position.
@@ -93,7 +118,7 @@ impl Excuses {
 }
 
 impl Lapse {
-    /// Returns what holds after the step. It ends for the destinations that no mistake overlaps any more.
+    /// Returns what holds after the step. It ends for the headers that no mistake overlaps any more.
     fn review(
         &mut self,
         (engine, step): (&Engine, &Step),
@@ -112,8 +137,7 @@ impl Lapse {
         excuses::update(&mut back, &mut carried);
         // Only a walk from all starts finds heirs.
         let narrow = scope_of(old.iter().filter(|it| !it.terms.is_wide));
-        let (mut due, mut lasting) =
-            (vec![intersection(&carried.left, &narrow)], vec![carried.overlapped]);
+        let (mut due, mut lasting) = (vec![intersection(&carried.left, &narrow)], Vec::new());
 
         let rest = union([&carried.left, &carried.too_complex]);
         let (unwalked, mut cleared) = (excuses::within(&old, &rest), BTreeMap::new());
@@ -139,6 +163,8 @@ impl Lapse {
             &difference(part, &union(lasting.iter().chain(&due))),
             |_| true,
         );
+        let lapsed = carried.lapsed.into_iter();
+        self.excuses.extend(lapsed.map(|(at, extent)| Excuse::new(old[at].terms.clone(), extent)));
         self.due = union(due.iter().chain([&difference(&self.due, part)]));
         back
     }

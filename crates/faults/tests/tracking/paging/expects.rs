@@ -1,9 +1,9 @@
 //! An `expect` silences all that it covered, and nothing else.
 
 use hopcheck_model::{Edit, Kind, SwitchId};
-use serde_json::json;
+use serde_json::{Value, json};
 
-use super::fabric::{AGGREGATE, Fabric, RACKS, SPINES, expect, up, via};
+use super::fabric::{AGGREGATE, Fabric, Play, RACKS, SPINES, expect, up, via};
 use super::overlaps::{filter, unfilter};
 use super::world::{port, route, unroute};
 
@@ -293,4 +293,68 @@ fn an_expected_break_pages_once_its_intent_asks_for_more() {
         play.scene.world.declare(&intent("leaf*"));
         play.assert_pages(RACKS[0]);
     });
+}
+
+/// leaf3 sends the rack's packets by spine2, where a filter can turn them to spine1's expected null route.
+fn beside_a_null_route(scene: impl Fn(&mut Play)) {
+    let fabric = Fabric::new().and("leaf2", via(RACKS[0], &["up1"]));
+    fabric.and("leaf3", via(RACKS[0], &["up2"])).play(|play| {
+        play.mean("spine1", [route(RACKS[0], "discard".into())], expect(Kind::BlackHole, RACKS[0]));
+        scene(play);
+    });
+}
+
+fn turn(dport: u16, way: &str) -> [Value; 1] {
+    let matching = json!({"vrf": "default", "dst": RACKS[0], "dport": dport});
+    [filter(&dport.to_string(), matching, json!({"ports": [way]}))]
+}
+
+#[test]
+fn a_loss_that_returns_as_it_was_expected_pages_after_a_mistake() {
+    beside_a_null_route(|play| {
+        play.change("leaf3", turn(80, "up1"));
+        play.change("leaf3", [unfilter("80")]);
+        play.change("leaf2", turn(80, "up2"));
+        play.change("leaf2", [unfilter("80")]);
+        play.assert_pages(RACKS[0]);
+    });
+}
+
+#[test]
+fn so_it_does_if_nothing_delivers_its_packets_when_it_returns() {
+    beside_a_null_route(|play| {
+        play.change("leaf3", turn(80, "up1"));
+        play.change("leaf3", [unfilter("80")]);
+        play.change("leaf2", turn(80, "up2"));
+        play.change("leaf1", [filter("f", json!({"dst": RACKS[0], "dport": 80}), "deny".into())]);
+        assert!(play.change("leaf2", [unfilter("80")]).is_safe());
+        play.change("leaf1", [unfilter("f")]);
+        play.assert_pages(RACKS[0]);
+    });
+}
+
+#[test]
+fn so_it_does_if_the_mistake_was_for_another_port_and_still_stood() {
+    beside_a_null_route(|play| {
+        play.change("leaf3", turn(80, "up1"));
+        play.change("leaf2", turn(443, "up2"));
+        play.change("leaf2", [unfilter("443")]);
+        play.change("leaf3", [unfilter("80")]);
+        play.assert_pages(RACKS[0]);
+    });
+}
+
+#[test]
+fn mistakes_for_two_ports_leave_an_expected_fault_silent_however_they_interleave() {
+    for mended in [["80", "443"], ["443", "80"]] {
+        beside_a_null_route(|play| {
+            play.change("leaf3", turn(80, "up1"));
+            play.change("leaf3", turn(22, "up2"));
+            play.change("leaf3", turn(443, "up1"));
+            play.change("leaf3", [unfilter(mended[0])]);
+            play.assert_pages(RACKS[0]);
+            play.change("leaf3", [unfilter(mended[1])]);
+            play.assert_silent();
+        });
+    }
 }

@@ -22,6 +22,9 @@ const PREFIXES: [&str; 6] = [RACKS[0], RACKS[1], VIP, TUNNELLED[0], TUNNELLED[1]
 const OTHERS: [&str; 4] = [RACKS[2], "10.1.9.0", "10.9.0.0", "8.0.0.0"];
 const LEAKED: &str = TUNNELLED[1];
 const PORTS: [u16; 3] = [0, 80, 443];
+/// Changes name one of the denied sources. Another stands for the rest.
+const NAMED_SOURCE: u32 = 1;
+const OTHER_SOURCE: u32 = 2;
 
 #[derive(Clone, Copy)]
 struct Mix {
@@ -82,8 +85,10 @@ impl Trial {
             Vec::from_iter(headers.iter().filter(leaked).map(|it| Header { vrf: VrfId(1), ..*it }));
         headers.extend(blue);
         if mix.has_a_blocklist {
-            let src = blocked_source(1).parse::<Prefix>().unwrap().bits();
-            headers.extend(headers.clone().into_iter().map(|it| Header { src, ..it }));
+            let from = |it: Header| {
+                [NAMED_SOURCE, OTHER_SOURCE].map(|own| Header { src: source(own), ..it })
+            };
+            headers.extend(headers.clone().into_iter().flat_map(from));
         }
         let mut scene = fabric.scene();
         // No page depends on the faults' histories, and exact ones take most of the time.
@@ -131,7 +136,7 @@ impl Trial {
                     json!({"dst": dst, "dport": dport})
                 };
                 if self.mix.has_a_blocklist && rng.random_ratio(1, 3) {
-                    own["src"] = blocked_source(1).into();
+                    own["src"] = blocked_source(NAMED_SOURCE).into();
                 }
                 filter(&own.to_string(), own, json!(["deny", "discard"].choose(rng)))
             }
@@ -275,6 +280,10 @@ impl Trial {
     }
 }
 
+fn source(number: u32) -> u128 {
+    blocked_source(number).parse::<Prefix>().unwrap().bits()
+}
+
 fn named(alert: &Value) -> BTreeSet<Prefix> {
     let words = alert["annotations"]["destinations"].as_str().unwrap().split([',', ' ']);
     words.filter_map(|it| it.parse().ok()).collect()
@@ -286,7 +295,8 @@ fn check(seed: u64, mix: Mix) -> Result<[usize; 2], String> {
     for _ in 0..24 {
         trial.happen();
         let cuts =
-            trial.stories.all.keys().filter(|it| it.dport == 0 && trial.rng.random_ratio(1, 10));
+            trial.stories.all.keys().filter(|it| it.dport == 0 && it.src != source(OTHER_SOURCE));
+        let cuts = cuts.filter(|_| trial.rng.random_ratio(1, 10));
         trial.scene.leader.cuts = cuts.map(Key::of).collect();
         if trial.rng.random_bool(chance) {
             let [due, meant] = trial.judge().map_err(|it| format!("seed {seed}: {it}"))?;
@@ -417,41 +427,15 @@ fn tunnelled_packets_that_are_steered_into_an_expected_fault_page_past_the_budge
     check(17267, Mix { is_firewalled: true, ..STARVED }).unwrap();
 }
 
-/// In this and the next five, a mistake has ended and no sweep has seen that yet.
+/// In each a mistake has ended, and no sweep has seen that.
 #[test]
-#[should_panic = "the black_hole of 10.1.2.0:0 is silent"]
-fn known_issue_a_dead_end_that_returns_as_it_was_expected_should_page() {
-    check(50486, LEAKY).unwrap();
-}
-
-#[test]
-#[should_panic = "the black_hole of 10.1.1.0:0 is silent"]
-fn known_issue_so_should_the_loss_of_an_entry() {
-    check(50648, LEAKY).unwrap();
-}
-
-#[test]
-#[should_panic = "the black_hole of 10.1.2.0:80 is silent"]
-fn known_issue_so_should_that_of_one_port() {
-    check(14570, FIREWALLED).unwrap();
-}
-
-#[test]
-#[should_panic = "the black_hole of 203.0.113.7:0 is silent"]
-fn known_issue_so_should_that_of_a_translated_address() {
-    check(12950, LEAKY).unwrap();
-}
-
-#[test]
-#[should_panic = "the loop of 203.0.113.7:0 is silent"]
-fn known_issue_so_should_a_loop() {
-    check(12406, LEAKY).unwrap();
-}
-
-#[test]
-#[should_panic = "the intent of 10.1.2.0:0 is silent"]
-fn known_issue_so_should_a_broken_intent() {
-    check(14085, FIREWALLED).unwrap();
+fn a_finding_that_returns_as_it_was_expected_pages() {
+    for seed in [50486, 50648, 12950, 12406] {
+        check(seed, LEAKY).unwrap();
+    }
+    for seed in [14570, 14085] {
+        check(seed, FIREWALLED).unwrap();
+    }
 }
 
 #[test]
@@ -473,8 +457,7 @@ fn known_issue_a_port_that_never_worked_should_only_warn_beside_an_outage() {
 }
 
 #[test]
-#[should_panic = "a needless page, of {No: 10.1.2.0/24}"]
-fn known_issue_an_expected_inconsistency_should_be_silent_after_mistakes() {
+fn an_inconsistency_that_ends_for_one_denied_source_warns_for_the_others() {
     check(16023, BLOCKLISTED).unwrap();
 }
 

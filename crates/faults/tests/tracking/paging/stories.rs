@@ -27,8 +27,8 @@ pub struct Story {
     pub is_delivered: bool,
     lacks_a_route: bool,
     pub owed: Due,
-    /// Those that were expected and have ended, for as long as the header has had an unexpected one, and an
-    /// expected change to it stands.
+    /// Those that were expected and have ended, for as long as the header has had an unexpected one of their
+    /// kind, and an expected change to it stands.
     hidden: BTreeSet<Finding>,
 }
 
@@ -110,9 +110,9 @@ impl Stories {
                 expects.iter().any(|it| it.matching.holds(header))
                     && undos.iter().any(|it| is_rewritten || it.bears_on(header))
             });
-            if !stands || !self.is_starved && story.findings.values().all(|&it| it == Due::No) {
-                story.hidden.clear();
-            }
+            let mistakes = story.findings.iter().filter(|it| *it.1 > Due::No);
+            let kinds = BTreeSet::from_iter(mistakes.map(|it| it.0.kind));
+            story.hidden.retain(|it| stands && (self.is_starved || kinds.contains(&it.kind)));
             story.lacks_a_route = ends.iter().any(|it| it.1 == End::NoRoute);
         }
         // An address that is no longer delivered at all is owed, even if it is only denied.
