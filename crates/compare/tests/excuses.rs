@@ -40,7 +40,11 @@ fn with_exceptions(header: &Header, turn: u64) -> MatchExcept {
         Match { dport: Interval::new(20, 25), ..Match::ANY },
     ];
     let except = (0..all.len()).filter(|it| (turn % 11) >> it & 1 == 1).map(|it| all[it]).collect();
-    MatchExcept { matching: if turn % 3 == 1 { around(header, turn) } else { Match::ANY }, except }
+    MatchExcept {
+        matching: if turn % 3 == 1 { around(header, turn) } else { Match::ANY },
+        except,
+        only: None,
+    }
 }
 
 /// Excuses each witness in turn, and returns how many causes it saw the end of, and the rest of.

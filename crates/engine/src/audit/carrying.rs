@@ -520,10 +520,13 @@ impl<E: Excused> Case<'_, E> {
         for (&site, it) in sites {
             let new = bdd.minus(it.kept, get(&stood, site));
             for &(index, own) in self.excused.iter().filter(|_| !new.is_empty()) {
-                let own = bdd.and(own, get(&stood, self.carry.excuses[index].site()));
-                let set = bdd.and(own, new);
+                let set = bdd.and(own, get(&stood, self.carry.excuses[index].site()));
+                let set = bdd.and(set, new);
                 if !set.is_empty() {
-                    outcomes.sets.push((Outcome::Heir(index, it.causes(bdd, site, set)), set));
+                    // Without the headers that never come there, it would spell out each ACL on the way.
+                    let spare = bdd.minus(own, it.stands);
+                    let heir = Outcome::Heir(index, it.causes(bdd, site, set));
+                    outcomes.sets.push((heir, bdd.or(set, spare)));
                 }
             }
         }

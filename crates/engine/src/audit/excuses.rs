@@ -34,7 +34,7 @@ pub struct Excuses {
 impl Excuses {
     /// Asks about a cause.
     pub fn insert(&mut self, cause: &str, excused: impl Iterator<Item = MatchExcept>) {
-        let (plain, others): (Vec<_>, _) = excused.partition(|it| it.except.is_empty());
+        let (plain, others): (Vec<_>, _) = excused.partition(MatchExcept::is_plain);
         self.own.insert(cause.into(), plain.into_iter().map(|it| it.matching).collect());
         self.with_exceptions.insert(cause.into(), others);
     }
@@ -57,6 +57,12 @@ impl Excuses {
         let common = self.common.iter().filter(is_about).map(|it| it.matching);
         let plain = self.own.get(cause)?.iter().copied().chain(common).map(MatchExcept::from);
         Some(plain.chain(self.with_exceptions.get(cause).into_iter().flatten().cloned()).collect())
+    }
+
+    /// The matches in which only a walk can tell what is excused.
+    pub(super) fn with_diagrams(&self) -> impl Iterator<Item = &Match> {
+        let all = self.with_exceptions.values().flatten();
+        all.filter(|it| it.only.is_some()).map(|it| &it.matching)
     }
 
     /// No header counts for a cause that isn't asked about.
@@ -117,8 +123,10 @@ impl Engine {
 impl Class<'_> {
     pub fn excused_by(&self, bdd: &mut Bdd, excuses: &[MatchExcept]) -> Set {
         let own = excuses.iter().filter(|it| self.restrict(&it.matching).is_some());
-        let sets = Vec::from_iter(own.map(|MatchExcept { matching, except }| {
+        let sets = Vec::from_iter(own.map(|MatchExcept { matching, except, only }| {
             let (own, except) = (self.set_of(bdd, [matching]), self.set_of(bdd, &**except));
+            let only = only.as_ref().map_or(Set::ALL, |it| bdd.import(it));
+            let own = bdd.and(own, only);
             bdd.minus(own, except)
         }));
         bdd.union(&sets)
@@ -159,7 +167,8 @@ impl<'a> Excuser<'a> {
 
 impl Excusing for Excuser<'_> {
     fn of(&self, cause: &Cause) -> Rc<[Excuse]> {
-        let in_cubes = |MatchExcept { matching, except }| {
+        // It can't read a diagram, so it skips all of that one's match.
+        let in_cubes = |MatchExcept { matching, except, .. }| {
             Some(Excuse {
                 cube: Cube::of(&matching)?,
                 except: except.iter().filter_map(Cube::of).collect(),

@@ -20,8 +20,11 @@ use crate::walk::Walker;
 /// A set of headers: for each match of the other fields, the destinations that go with it.
 pub type Extent = BTreeMap<MatchExcept, Scope>;
 
-/// A class whose part of an extent takes more matches than this is too complex.
+/// A class whose part of an extent takes more matches than this has a diagram instead.
 const MOST_MATCHES: usize = 4096;
+/// So has one whose matches take more steps than this to find, or whose diagram is so large that they would.
+const MOST_STEPS: u64 = 4_000_000;
+const MOST_NODES: usize = 16_384;
 
 impl Engine {
     /// The classes of a part of the scope in which some header has a root cause that `is_sought`, and
@@ -95,15 +98,25 @@ impl Walker {
     }
 }
 
-/// Disjoint ones are preferred.
-pub(super) fn matches_of(
-    bdd: &mut Bdd,
-    set: Set,
-    prefix: Prefix,
-) -> Option<Vec<(RangeInclusive<u128>, MatchExcept)>> {
+type Matches = Vec<(RangeInclusive<u128>, MatchExcept)>;
+
+/// Disjoint ones are preferred. `None` if the work ran out before, so that the set means nothing.
+pub(super) fn matches_of(bdd: &mut Bdd, set: Set, prefix: Prefix) -> Option<Matches> {
+    (!bdd.exhausted()).then_some(())?;
     if let Some(disjoint) = bdd.matches(set, prefix, MOST_MATCHES) {
         return Some(disjoint.into_iter().map(|(dsts, fields)| (dsts, fields.into())).collect());
     }
+    let (diagram, mut matches) = (bdd.export(set), None);
+    if diagram.size() <= MOST_NODES {
+        bdd.allow(MOST_STEPS);
+        matches = with_exceptions(bdd, set, prefix).filter(|_| !bdd.exhausted());
+        bdd.resume();
+    }
+    let whole = MatchExcept { only: Some(diagram), ..Match::ANY.into() };
+    Some(matches.unwrap_or(vec![(prefix.bits()..=prefix.last(), whole)]))
+}
+
+fn with_exceptions(bdd: &mut Bdd, set: Set, prefix: Prefix) -> Option<Matches> {
     let (mut all, mut room) = (Vec::new(), MOST_MATCHES);
     for (dsts, rest) in bdd.by_dst(set, prefix, MOST_MATCHES)? {
         for fields in bdd.overlapping_matches(rest, prefix.family(), room)? {

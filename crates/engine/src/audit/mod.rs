@@ -15,7 +15,7 @@ use hopcheck_core::{Causes, KINDS};
 use hopcheck_model::{Fault, Match};
 use serde::{Deserialize, Serialize};
 
-use crate::area::{Area, clip};
+use crate::area::{Area, clip, disjoint};
 use crate::budget::Job;
 use crate::panics::planted;
 use crate::store::{Dest, Plane};
@@ -68,6 +68,14 @@ fn causes(plane: &Plane, walker: &mut Walker, excuses: Option<&Excuses>) -> Audi
         let classes =
             areas.iter().map(|it| 1 + plane.classes_inside(it.dest).take(affordable).count());
         let share = if classes.sum::<usize>() > affordable { PARTIAL_SHARE } else { 1 };
+        // These have been walked once, to make their excuses, so they are affordable.
+        let skipped = excuses.into_iter().flat_map(Excuses::with_diagrams);
+        let skipped = clip(plane, skipped.flat_map(|it| Area::of(plane, it)).collect());
+        affordable +=
+            skipped.iter().map(|it| 1 + plane.classes_inside(it.dest).count()).sum::<usize>();
+        if !skipped.is_empty() {
+            areas = disjoint(plane, areas.into_iter().chain(skipped).collect());
+        }
         // The walk's count begins afresh.
         walker.work += plane.budget.used();
         plane

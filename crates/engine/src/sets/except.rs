@@ -9,6 +9,7 @@ use foldhash::HashSet;
 use hopcheck_model::{Family, Header, Interval, Masked, Match, Prefix, VrfId};
 
 use super::bdd::{Bdd, Set};
+use super::diagram::Diagram;
 use super::headers::NUMBERS;
 
 /// The headers of a match, less those of some others.
@@ -16,17 +17,26 @@ use super::headers::NUMBERS;
 pub struct MatchExcept {
     pub matching: Match,
     pub except: Arc<[Match]>,
+    /// If exceptions would be too many, just these of its headers are left.
+    pub only: Option<Diagram>,
 }
 
 impl From<Match> for MatchExcept {
     fn from(matching: Match) -> Self {
-        Self { matching, except: Arc::default() }
+        Self { matching, except: Arc::default(), only: None }
     }
 }
 
 impl MatchExcept {
+    /// Whether it has all of its match.
+    pub fn is_plain(&self) -> bool {
+        self.except.is_empty() && self.only.is_none()
+    }
+
     pub fn holds(&self, header: &Header) -> bool {
-        self.matching.holds(header) && !self.except.iter().any(|it| it.holds(header))
+        self.matching.holds(header)
+            && !self.except.iter().any(|it| it.holds(header))
+            && self.only.as_ref().is_none_or(|it| it.holds(header))
     }
 }
 
@@ -45,7 +55,7 @@ impl Bdd {
             if left[0].is_empty() {
                 return Some(inside.into_iter().map(MatchExcept::from).collect());
             } else if left[1].is_empty() {
-                return Some(vec![MatchExcept { matching: Match::ANY, except: outside.into() }]);
+                return Some(vec![MatchExcept { except: outside.into(), ..Match::ANY.into() }]);
             }
             for (left, (whole, matches)) in
                 left.iter_mut().zip([(set, &mut inside), (!set, &mut outside)])
@@ -170,7 +180,7 @@ mod tests {
                 set = if rng.random() { bdd.or(set, own) } else { bdd.minus(set, own) };
             }
             let mut made_up = Set::NONE;
-            for MatchExcept { matching, except } in
+            for MatchExcept { matching, except, .. } in
                 bdd.overlapping_matches(set, Family::V4, 4096).unwrap()
             {
                 let (own, except) = (bdd.matching(&matching), union_of(bdd, &except));

@@ -132,7 +132,7 @@ impl Excused for Excuse {
 
     fn matches_in(&self, part: &Scope) -> Vec<MatchExcept> {
         let own = |it: &Headers| match intersection(&it.within, part) == *part {
-            true => vec![MatchExcept { matching: it.matching, except: it.except.clone() }],
+            true => vec![it.fields()],
             false => it.matches_in(part),
         };
         self.headers.iter().flat_map(own).collect()
@@ -220,10 +220,10 @@ pub(super) fn tidy(all: &mut Vec<Excuse>) {
 
 fn joined(all: impl IntoIterator<Item = Headers>) -> Extent {
     let mut alike = BTreeMap::<MatchExcept, Vec<Scope>>::new();
-    for Headers { matching, within, except } in all {
+    for Headers { matching, within, except, only } in all {
         // The scope says it all, unless the mask has gaps.
         let dst = matching.dst.filter(|it| it.as_prefix().is_none());
-        let fields = MatchExcept { matching: Match { vrf: None, dst, ..matching }, except };
+        let fields = MatchExcept { matching: Match { vrf: None, dst, ..matching }, except, only };
         if !within.ranges().is_empty() {
             alike.entry(fields).or_default().push(within);
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hopcheck_engine::MatchExcept;
+use hopcheck_engine::{Diagram, MatchExcept};
 use hopcheck_model::{Header, Interval, Key, Match, Prefix, Scope};
 use serde::{Deserialize, Serialize};
 
@@ -17,32 +17,41 @@ pub(super) struct Headers {
     /// Their other fields meet none of these.
     #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
     pub except: Arc<[Match]>,
+    /// If that would take too many, they are among these. Only an excuse has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub only: Option<Diagram>,
 }
 
 impl Headers {
     pub fn new(fields: impl Into<MatchExcept>, within: Scope) -> Self {
-        let MatchExcept { matching, except } = fields.into();
-        Self { matching, within, except }
+        let MatchExcept { matching, except, only } = fields.into();
+        Self { matching, within, except, only }
     }
 
     /// The same fields for other destinations.
     pub fn to(&self, within: Scope) -> Self {
-        Self { matching: self.matching, within, except: self.except.clone() }
+        Self::new(self.fields(), within)
+    }
+
+    pub fn fields(&self) -> MatchExcept {
+        MatchExcept {
+            matching: self.matching,
+            except: self.except.clone(),
+            only: self.only.clone(),
+        }
     }
 
     pub fn has_all_fields(&self) -> bool {
-        self.matching == Match::ANY && self.except.is_empty()
+        self.fields() == Match::ANY.into()
     }
 
     /// False in doubt.
     pub fn has_the_fields_of(&self, other: &Self) -> bool {
-        self.has_all_fields() || self.to(Scope::default()) == other.to(Scope::default())
+        self.has_all_fields() || self.fields() == other.fields()
     }
 
     pub fn hold(&self, header: &Header) -> bool {
-        self.matching.holds(header)
-            && self.within.holds(Key::of(header))
-            && !self.except.iter().any(|it| it.holds(header))
+        self.within.holds(Key::of(header)) && self.fields().holds(header)
     }
 
     /// Those of them whose destinations lie in `part`.
@@ -50,7 +59,7 @@ impl Headers {
         let within = intersection(&self.within, part);
         let routes = within.ranges().iter().copied().flat_map(prefixes);
         let own = routes.filter_map(|(vrf, dst)| self.matching.and(&Match::route(vrf, dst)));
-        own.map(|matching| MatchExcept { matching, except: self.except.clone() }).collect()
+        own.map(|matching| MatchExcept { matching, ..self.fields() }).collect()
     }
 }
 

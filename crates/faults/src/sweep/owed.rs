@@ -129,7 +129,7 @@ impl Owed {
 
     pub fn headers(&self) -> Headers {
         let fields = if let Demand::Delivery(fields) = self.demand { fields } else { Match::ANY };
-        Headers { matching: fields, within: self.scope(), except: self.except.clone() }
+        Headers { matching: fields, within: self.scope(), except: self.except.clone(), only: None }
     }
 
     /// Its part in a scope, if it has one.

@@ -26,7 +26,7 @@ pub(super) fn want(engine: &mut Engine, matches: impl IntoIterator<Item = MatchE
 /// a later match may want some of them.
 fn deliveries_with_exceptions(all: &[MatchExcept]) -> impl Iterator<Item = Op> {
     let mut rules = Vec::new();
-    for (index, MatchExcept { matching, except }) in all.iter().enumerate() {
+    for (index, MatchExcept { matching, except, .. }) in all.iter().enumerate() {
         let later =
             Vec::from_iter(all[index + 1..].iter().filter(|it| it.matching.overlaps(matching)));
         let is_unwanted = |hole: &Match| {
@@ -115,7 +115,7 @@ mod tests {
     fn one_matchs_exception_hides_nothing_that_another_wants() {
         let port = |it| Match { dport: Interval::only(it), ..Match::ANY };
         let all = [[1, 2], [2, 3]]
-            .map(|it| MatchExcept { matching: Match::ANY, except: it.map(port).into() });
+            .map(|it| MatchExcept { except: it.map(port).into(), ..Match::ANY.into() });
         let is_delivered = |dport| {
             let header = Header { dport, ..Header::to(VrfId(0), Family::V4, 0) };
             let met = deliveries_with_exceptions(&all).filter_map(|op| match op {

@@ -1,8 +1,13 @@
 //! Faults with more destinations than an audit names.
 
-use serde_json::json;
+use std::net::Ipv4Addr;
+use std::ops::Range;
+
+use hopcheck_model::Kind;
+use serde_json::{Value, json};
 
 use super::cases::Scene;
+use super::fabric::expect;
 use super::overlaps::{filter, unfilter};
 use super::world::{null_filter, port, route, unroute};
 
@@ -185,4 +190,48 @@ fn one_sweep_of_a_long_backlog_tells_what_was_expected_however_old_it_is() {
     assert_eq!(scene.settle(), 1, "one has come back with no `expect`");
     scene.world.submit("tor1", vec![unfilter(returning)]);
     assert_eq!(scene.settle(), 0);
+}
+
+/// Each picks a source that shares no prefix with another's, so they take over 4,096 matches.
+fn by_source(numbers: Range<u32>, action: Value) -> Vec<Value> {
+    let picked = |number: u32| {
+        let src = Ipv4Addr::from(number.wrapping_mul(2_654_435_761)).to_string();
+        filter(&number.to_string(), json!({"dst": ALL, "src": src}), action.clone())
+    };
+    numbers.map(picked).collect()
+}
+
+#[test]
+fn an_expected_fault_is_told_from_an_older_one_of_thousands_of_sources() {
+    let (mut scene, way) = (with_subnets(&subnets(2)), |port| json!({"ports": [port]}));
+    scene.leader.tracker.limits.whole = 0;
+    scene.world.submit("tor1", by_source(1..5000, way("up1")));
+    assert_eq!(scene.settle(), 1);
+    scene.world.submit_expecting("tor1", vec![route(ALL, way("up1"))], json!({"dst": ALL}));
+    assert_ne!(scene.settle(), 0, "the older ones weren't expected");
+    scene.leader.fail_over();
+    scene.world.submit("tor1", by_source(2..5000, way("up2")));
+    assert_ne!(scene.settle(), 0, "one of them is left");
+    scene.world.submit("tor1", by_source(1..2, way("up2")));
+    assert_eq!(scene.settle(), 0);
+    assert!(!scene.leader.is_unchecked);
+    scene.world.submit("tor1", vec![unfilter("4000")]);
+    assert_eq!(scene.settle(), 1, "nor is one that comes back");
+}
+
+#[test]
+fn an_expected_loop_that_shrinks_is_silent_behind_thousands_of_denied_sources() {
+    let mut scene = with_subnets(&subnets(2));
+    scene.leader.tracker.limits.whole = 0;
+    scene.world.submit("tor1", by_source(1..5000, "deny".into()));
+    scene.lead("spine1", ALL, &["t1"]);
+    scene.lead("tor1", ALL, &["up2"]);
+    let both = vec![route(ALL, json!({"ports": ["up1", "up2"]}))];
+    let meant = || Some(expect(Kind::Loop, ALL));
+    scene.world.submit_with("spine2", vec![route(ALL, json!({"ports": ["t1"]}))], meant());
+    scene.world.submit_with("tor1", both, meant());
+    assert_eq!(scene.settle(), 0);
+    assert!(scene.world.submit("tor1", vec![route(ALL, json!({"ports": ["up1"]}))]).is_safe());
+    assert_eq!(scene.settle(), 0);
+    assert!(!scene.leader.is_unchecked);
 }
