@@ -11,9 +11,10 @@ Seeds are those of `crates/faults/tests/tracking/paging/judge.rs`, and each open
 | Past the budget, an entry's unexpected loss moves into an expected fault by a `safe` step, and its alert ends (263) | By reading, the review takes the verdict's word, which has no new finding. The judge had hidden it | Open |
 | With full budgets, a translated address's alert falls to a warning after an expected change, and stays one in a later outage with no `expect` (0, with denied sources) | The sweep lists the loss as owed, so by reading the fault is in how alerts follow it. The judge had hidden it | Open. `so_it_is_with_hundreds_of_denied_sources` leaves that seed to its expected failure |
 | A port that was always denied is critical (40548) | It was listed with a debt of its address | Mended by another's fix, and now a test |
-| A finding ends in a mistake, comes back as it was expected, and is silent (50486, 50648, 14570, 12950, 12406, 14085) | By reading the histories: only a sweep ends a lapse | Open. The manual says so, and the reviewer's model allows it |
+| A finding ends in a mistake, comes back as it was expected, and is silent (50486, 50648, 14570, 12950, 12406, 14085) | Only a sweep ended a lapse | [Mended](../../when-a-lapse-ends.md) |
 | Past the budget, an expected loss comes to cut entries off beside a loop, and only the loop pages (40648) | Not traced | Open |
-| Needless alerts after overlapping mistakes (30515, 14563, 16023) | Not traced | Open |
+| Needless alerts after overlapping mistakes (30515, 14563) | Not traced | Open |
+| A needless warning for an inconsistency (16023) | The judge followed one of 200 denied sources | [The warning was right](../../when-a-lapse-ends.md#the-needless-warning-was-right) |
 | A host port was shut with an `expect` on 0.8.0. After the upgrade the port comes up, its prefix isn't back, and nothing pages (`maintenance.py NEW server-down-on-purpose OLD`, and `host-port-back-then-null`) | By reading, 0.8.0 retired the prefix at the shut, so no debt was stored. 0.8.0 alone is silent too, and the new build alone pages | Open |
 
 ## What held
