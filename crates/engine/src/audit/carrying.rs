@@ -86,6 +86,10 @@ pub struct Carried {
     pub too_complex: Scope,
     /// Where a mistake has joined an excused cause, or taken over one of its findings.
     pub overlapped: Scope,
+    /// By an excuse's index: those of its headers for which a mistake of its own kind has done that.
+    pub lapsed: BTreeMap<usize, Extent>,
+    /// Where the step has begun a finding of an excuse's kind for its headers, even if nothing delivers them.
+    pub worsened: Scope,
     /// Where the step has brought a cause for headers that have an unexcused one too.
     pub beside_a_mistake: Scope,
     /// By an excuse's index: the destinations of which it loses headers, and what it keeps there.
@@ -99,6 +103,7 @@ pub struct Carried {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Outcome {
     Shrunk(usize),
+    Lapsed(usize),
     Heir(usize, SiteCauses),
     Brought(SiteCauses),
 }
@@ -107,7 +112,7 @@ enum Outcome {
 #[derive(Default)]
 struct Outcomes {
     sets: Vec<(Outcome, Set)>,
-    is_overlapped: bool,
+    is_worsened: bool,
     is_beside_a_mistake: bool,
 }
 
@@ -136,7 +141,7 @@ impl<E: Excused> Walk<'_, E> {
         let part =
             Scope::from_iter(touched.ranges().iter().flat_map(|&it| self.carry.part.within(it)));
         let areas = clip_to(&part, areas).into_iter().map(|it| Area { focus: None, ..it });
-        let [mut too_complex, mut overlapped, mut beside]: [Vec<KeyRange>; 3] = Default::default();
+        let [mut too_complex, mut worsened, mut beside]: [Vec<KeyRange>; 3] = Default::default();
         let states = &mut States::default();
         let mut found = BTreeMap::<Outcome, (Vec<KeyRange>, BTreeMap<_, Vec<KeyRange>>)>::new();
         for class in areas.flat_map(|it| it.classes(plane)) {
@@ -156,12 +161,12 @@ impl<E: Excused> Walk<'_, E> {
                     outcomes,
                 ))
             });
-            let Some((outcomes, Outcomes { is_overlapped, is_beside_a_mistake, .. })) = outcomes
+            let Some((outcomes, Outcomes { is_worsened, is_beside_a_mistake, .. })) = outcomes
             else {
                 too_complex.extend(own.ranges());
                 continue;
             };
-            overlapped.extend(own.ranges().iter().filter(|_| is_overlapped));
+            worsened.extend(own.ranges().iter().filter(|_| is_worsened));
             beside.extend(own.ranges().iter().filter(|_| is_beside_a_mistake));
             let key = |&dst: &u128| Key { dst, ..class.dest.first() };
             for (outcome, matches) in outcomes {
@@ -173,10 +178,18 @@ impl<E: Excused> Walk<'_, E> {
                 }
             }
         }
-        let [too_complex, overlapped, beside_a_mistake] =
-            [too_complex, overlapped, beside].map(Scope::from_iter);
-        let mut carried =
-            Carried { touched, too_complex, overlapped, beside_a_mistake, ..Carried::default() };
+        let [too_complex, worsened, beside_a_mistake] =
+            [too_complex, worsened, beside].map(Scope::from_iter);
+        let lapsed = found.iter().filter(|it| matches!(it.0, Outcome::Lapsed(_)));
+        let overlapped = lapsed.flat_map(|(_, (classes, _))| classes).copied().collect();
+        let mut carried = Carried {
+            touched,
+            too_complex,
+            overlapped,
+            worsened,
+            beside_a_mistake,
+            ..Carried::default()
+        };
         for (outcome, (classes, extent)) in found {
             let extent =
                 extent.into_iter().map(|(fields, it)| (fields, Scope::from_iter(it))).collect();
@@ -184,6 +197,7 @@ impl<E: Excused> Walk<'_, E> {
                 Outcome::Shrunk(at) => {
                     _ = carried.shrunk.insert(at, (Scope::from_iter(classes), extent))
                 }
+                Outcome::Lapsed(at) => _ = carried.lapsed.insert(at, extent),
                 Outcome::Heir(at, causes) => _ = carried.heirs.insert((at, causes), extent),
                 Outcome::Brought(causes) => _ = carried.brought.insert(causes, extent),
             }
@@ -371,6 +385,8 @@ struct Standing<'a> {
     brought: Set,
     /// It has a part in a finding that wasn't meant.
     tainted: Set,
+    /// It has a part in a new finding.
+    fresh: Set,
 }
 
 impl<E: Excused> Case<'_, E> {
@@ -408,10 +424,13 @@ impl<E: Excused> Case<'_, E> {
         let failing = Vec::from_iter(failing);
         let mistaken = bdd.union(&failing);
         let failing = after.findings(bdd, &failing);
+        let mut overlapped = Set::NONE;
         for (mark, &set) in &failing {
             let taken_over = bdd.and(set, get(&meant, mark));
-            outcomes.is_overlapped |= !bdd.minus(taken_over, get(&unmeant, mark)).is_empty();
+            bdd.grow_by_excess(&mut overlapped, taken_over, get(&unmeant, mark));
         }
+        let fresh = bdd.union(&Vec::from_iter(sites.values().map(|it| it.fresh)));
+        outcomes.is_worsened |= self.excused.iter().any(|it| !bdd.and(it.1, fresh).is_empty());
 
         let covered = self.covered(bdd, |_| true);
         for (site, it) in sites.iter().filter(|it| !it.1.brought.is_empty()) {
@@ -424,7 +443,6 @@ impl<E: Excused> Case<'_, E> {
         }
         // The stored excuses don't shrink for a VRF that comes back, whose findings are all new.
         if !self.comparison.sides.before.view.network.has_vrf(class.dest.vrf) {
-            outcomes.is_overlapped = false;
             return;
         }
         for &(index, own) in &self.excused {
@@ -436,11 +454,15 @@ impl<E: Excused> Case<'_, E> {
                 let fine = bdd.or(kept, extended);
                 let lost = bdd.minus(stands, fine);
                 let (left, joined) = (bdd.minus(own, lost), bdd.minus(lost, brought));
-                outcomes.is_overlapped |= !bdd.and(own, joined).is_empty();
+                let joined = bdd.and(own, joined);
+                bdd.grow_by(&mut overlapped, joined);
                 let left = if bdd.and(left, stands).is_empty() { Set::NONE } else { left };
                 outcomes.sets.extend((left != own).then_some((Outcome::Shrunk(index), left)));
             }
         }
+        let lapsed =
+            self.excused.iter().map(|it| (Outcome::Lapsed(it.0), bdd.and(it.1, overlapped)));
+        outcomes.sets.extend(lapsed.filter(|it| !it.1.is_empty()));
         self.add_heirs(bdd, before, &sites, outcomes);
         let dead_ends = get(&failing, &Mark::Other(Finding::DeadEnd));
         self.follow_dead_ends(walker, before, dead_ends, outcomes);
@@ -513,7 +535,8 @@ impl<E: Excused> Case<'_, E> {
         }
         let older_at = BTreeMap::from_iter(older.iter().map(|it| (&it.0.cause, it.1)));
         for (&site, it) in &mut sites {
-            (it.kept, it.tainted) = (bdd.minus(it.stands, worse[site]), tainted[site]);
+            it.kept = bdd.minus(it.stands, worse[site]);
+            (it.tainted, it.fresh) = (tainted[site], fresh[site]);
             let mut joined = Set::NONE;
             for root in &it.roots {
                 let again = bdd.and(root.stands, get(&older_at, &&root.cause));
@@ -536,7 +559,7 @@ impl<E: Excused> Case<'_, E> {
             };
             let renamed = bdd.minus(named, stood);
             let meant_by_name = bdd.or(renamed, repeated);
-            let own = bdd.or(fresh[site], meant_by_name);
+            let own = bdd.or(it.fresh, meant_by_name);
             it.brought = bdd.and(open, own);
         }
         sites
@@ -585,10 +608,13 @@ impl<E: Excused> Case<'_, E> {
         for (&site, it) in sites {
             let new = bdd.minus(it.kept, get(&stood, site));
             for &(index, own) in self.excused.iter().filter(|_| !new.is_empty()) {
-                let own = bdd.and(own, get(&stood, self.carry.excuses[index].site()));
-                let set = bdd.and(own, new);
+                let set = bdd.and(own, get(&stood, self.carry.excuses[index].site()));
+                let set = bdd.and(set, new);
                 if !set.is_empty() {
-                    outcomes.sets.push((Outcome::Heir(index, it.causes(bdd, site, set)), set));
+                    // Without the headers that never come there, it would spell out each ACL on the way.
+                    let spare = bdd.minus(own, it.stands);
+                    let heir = Outcome::Heir(index, it.causes(bdd, site, set));
+                    outcomes.sets.push((heir, bdd.or(set, spare)));
                 }
             }
         }

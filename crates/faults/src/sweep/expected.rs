@@ -147,9 +147,12 @@ impl Replay<'_> {
                 continue;
             }
             let expected = intersection(&expected_by(&step, &expects, now.network()), &scope);
-            let (at, known) = (Position(position.0 - 1), union(watched().chain([&expected])));
-            self.has_given_up |= self.excuses.review(self.sweep, source, (&expected, at)).await?;
-            self.take((position, &step, &expects), &mut engine, [&known, &expected]);
+            let verdicts = &self.sweep.verdicts;
+            let worsened = self.excuses.lapses_worsened_by((position, &step), verdicts, &engine);
+            let (at, due) = (Position(position.0 - 1), union([&expected, &worsened]));
+            self.has_given_up |= self.excuses.review(self.sweep, source, (&due, at)).await?;
+            let part = union(watched().chain([&expected]));
+            self.take((position, &step, &expects), &mut engine, [&part, &expected]);
             watch = Watch::new(&self.excuses, &engine);
         }
         Ok(())

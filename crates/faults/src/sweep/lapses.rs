@@ -3,6 +3,9 @@
 //! The present tables can't say which findings were meant. So a [`Lapse`] keeps the excuses as they were
 //! before the mistake, and all that has changed since is taken as one step. Whatever has no finding that
 //! wasn't meant then is excused again.
+//!
+//! That can't tell a finding that has lasted from one that has ended and come back. So a lapse is reviewed
+//! before each step that begins a finding, and lasts only for the headers that a mistake still overlaps.
 
 use std::collections::BTreeMap;
 use std::slice::from_ref;
@@ -11,25 +14,32 @@ use foldhash::HashSet;
 use hopcheck_engine::{Carry, Engine};
 use hopcheck_model::{Change, Op, Position, Scope, Seq, Step, SwitchId, Tables};
 
-use super::Sweep;
 use super::excuses::{self, Excuse, Excuses, Lapse, scope_of};
 use super::ranges::{difference, intersection, union};
 use super::supply::{Source, Supplier, Unsupplied};
+use super::{Sweep, Verdicts};
 
 impl Excuses {
     /// Keeps the excuses of some destinations as they were at a position, unless an earlier lapse has them.
     pub fn lapse(&mut self, (since, excuses): (Position, &[Excuse]), part: &Scope, due: &Scope) {
-        let mut own = excuses::within(excuses, part);
-        for kept in self.lapses.iter().flat_map(|it| &it.excuses) {
-            if own.iter().any(|it| it.terms == kept.terms) {
-                excuses::remove(&mut own, &kept.scope(), |it| *it == kept.terms);
-            }
-        }
-        let part = scope_of(&own);
+        let part = self.unlapsed(excuses, part);
         if !part.ranges().is_empty() {
             let (excuses, due) = (excuses::within(excuses, &part), intersection(due, &part));
             self.lapses.push(Lapse { since, edits: Vec::new(), excuses, is_forgiving: false, due });
         }
+    }
+
+    /// Where in a part no lapse has all of the excuses.
+    fn unlapsed(&self, excuses: &[Excuse], part: &Scope) -> Scope {
+        let mut own = excuses::within(excuses, part);
+        for kept in self.lapses.iter().flat_map(|it| &it.excuses) {
+            let alike = own.iter_mut().filter(|it| it.terms == kept.terms);
+            for part in alike.flat_map(|it| &mut it.headers) {
+                let wider = kept.headers.iter().filter(|it| it.has_the_fields_of(part));
+                part.within = difference(&part.within, &union(wider.map(|it| &it.within)));
+            }
+        }
+        scope_of(&own)
     }
 
     /// Keeps those that a step has just made beside a mistake. Once that is mended, more entries may come to them.
@@ -49,13 +59,32 @@ impl Excuses {
 
     /// The destinations all of whose excuses a review can bring back.
     pub fn lapsed(&self) -> Scope {
-        let kept = || self.lapses.iter().filter(|it| !it.is_forgiving).flat_map(|it| &it.excuses);
-        let all = scope_of(kept());
-        let others = excuses::within(&self.current, &all).into_iter();
-        let others = others.map(|own| {
-            difference(&own.scope(), &scope_of(kept().filter(|it| it.terms == own.terms)))
-        });
-        difference(&all, &union(&Vec::from_iter(others)))
+        let own = self.lapses.iter().filter(|it| !it.is_forgiving).flat_map(|it| &it.excuses);
+        let all = scope_of(own);
+        difference(&all, &self.unlapsed(&self.current, &all))
+    }
+
+    /// Where a step begins a finding that a lapse would take for its own, if its mistake has ended since its
+    /// last review. A safe step that leads nothing new to an expected cause begins none.
+    pub fn lapses_worsened_by(
+        &self,
+        (position, step): (Position, &Step),
+        verdicts: &Verdicts,
+        before: &Engine,
+    ) -> Scope {
+        let part = &union(self.lapses.iter().map(|it| &it.due));
+        if part.ranges().is_empty() {
+            return Scope::default();
+        }
+        let all = self.lapses.iter().flat_map(|it| excuses::within(&it.excuses, &it.due));
+        let (excuses, none) = (&Vec::from_iter(all), &Scope::default());
+        let lapsed = if verdicts.is_safe(position) { part } else { none };
+        let may_break_intents = verdicts.may_break_intents(position);
+        let carry =
+            Carry { excuses, expects: &[], forgiving: &[], part, lapsed, may_break_intents };
+        let carried = before.snapshot().apply_carrying(step, &carry);
+        let doubted = verdicts.is_an_alarm(position, step).then_some(&carried.too_complex);
+        union(doubted.into_iter().chain([&carried.worsened]))
     }
 
     /// Reviews what is due in a part, against the tables `at` a position. Says whether some class was too complex.
@@ -80,7 +109,7 @@ impl Excuses {
 }
 
 impl Lapse {
-    /// Returns what holds after the step. It ends for the destinations that no mistake overlaps any more.
+    /// Returns what holds after the step. It ends for the headers that no mistake overlaps any more.
     fn review(
         &mut self,
         (engine, step): (&Engine, &Step),
@@ -106,8 +135,9 @@ impl Lapse {
         excuses::update(&mut back, &mut carried);
         excuses::remove(&mut back, &carried.too_complex, |_| true);
         *has_given_up |= !carried.too_complex.ranges().is_empty();
-        let lasting = union([&carried.overlapped, &carried.too_complex]);
-        excuses::remove(&mut self.excuses, &difference(part, &lasting), |_| true);
+        excuses::remove(&mut self.excuses, &difference(part, &carried.too_complex), |_| true);
+        let lapsed = carried.lapsed.into_iter();
+        self.excuses.extend(lapsed.map(|(at, extent)| Excuse::new(old[at].terms.clone(), extent)));
         self.due = difference(&self.due, part);
         back
     }
