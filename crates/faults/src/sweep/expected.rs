@@ -41,6 +41,7 @@ pub(super) async fn audit(
         targets: sweep.targets(),
         rewritten: &agenda.claims.rewritten,
         wanted,
+        present: agenda.scope,
         through,
         excuses,
         has_given_up: false,
@@ -82,6 +83,8 @@ struct Replay<'a> {
     targets: Targets,
     rewritten: &'a Scope,
     wanted: &'a Scope,
+    /// The shard, less removed VRFs.
+    present: &'a Scope,
     /// Later steps make no excuses, since another replay has seen to that.
     through: Position,
     excuses: Excuses,
@@ -198,7 +201,9 @@ impl Replay<'_> {
             faults.iter().filter(|it| !audits::lacks_a_route(it)).map(|it| &*it.cause),
         );
         let by_rules = engine.classes_with(part, |_, cause| rules.contains(cause));
-        union([&counted, &by_rules, &intersection(self.wanted, part)])
+        // What is excused in a removed VRF waits for that to be back.
+        let removed = difference(part, self.present);
+        union([&counted, &by_rules, &intersection(self.wanted, part), &removed])
     }
 
     /// Applies a step. It may alter the excuses of a `part`, and its `expect` may be about some of that.

@@ -14,7 +14,7 @@ use foldhash::HashSet;
 use hopcheck_engine::{Carry, Engine};
 use hopcheck_model::{Change, Op, Position, Scope, Seq, Step, SwitchId, Tables};
 
-use super::excuses::{self, Excuse, Excuses, Lapse, scope_of};
+use super::excuses::{self, Excuse, Excuses, Lapse, Terms, scope_of};
 use super::ranges::{difference, intersection, union};
 use super::supply::{Source, Supplier, Unsupplied};
 use super::{Sweep, Verdicts};
@@ -32,8 +32,16 @@ impl Excuses {
     /// Where in a part no lapse has all of the excuses.
     fn unlapsed(&self, excuses: &[Excuse], part: &Scope) -> Scope {
         let mut own = excuses::within(excuses, part);
-        for kept in self.lapses.iter().flat_map(|it| &it.excuses) {
-            let alike = own.iter_mut().filter(|it| it.terms == kept.terms);
+        let all = self.lapses.iter().flat_map(|it| it.excuses.iter().map(move |own| (it, own)));
+        for (lapse, kept) in all {
+            // A review finds the heirs again, and a lapse of their own would take the mistake for its start.
+            let Terms { made, change, site, .. } = &kept.terms;
+            let is_an_heir = |it: &Terms| {
+                (it.made, it.change, it.site.topic()) == (*made, *change, site.topic())
+            };
+            let alike = own.iter_mut().filter(|it| {
+                it.terms == kept.terms || !lapse.is_forgiving && is_an_heir(&it.terms)
+            });
             for part in alike.flat_map(|it| &mut it.headers) {
                 let wider = kept.headers.iter().filter(|it| it.has_the_fields_of(part));
                 part.within = difference(&part.within, &union(wider.map(|it| &it.within)));
