@@ -49,7 +49,7 @@ pub struct Carry<'a, E> {
     /// findings of entries which a mistake keeps from coming to them.
     pub forgiving: &'a [usize],
     pub part: &'a Scope,
-    /// Where the step is known to bring no dead end, and the caller has no need to hear of an overlap or an heir.
+    /// Where the step is safe, and the caller needn't hear of a black hole that overlaps an excused one or is its heir.
     pub lapsed: &'a Scope,
     /// False if the step is known to bring no finding of an intent.
     pub may_break_intents: bool,
@@ -84,9 +84,8 @@ pub struct Carried {
     pub touched: Scope,
     /// Those of the part that are past the limits on work. Nothing is said of them.
     pub too_complex: Scope,
-    /// Where a mistake has joined an excused cause, or taken over one of its findings.
-    pub overlapped: Scope,
-    /// By an excuse's index: those of its headers for which a mistake of its own kind has done that.
+    /// By an excuse's index: the headers for which a mistake of its kind has joined an excused cause, or taken over
+    /// one of its findings.
     pub lapsed: BTreeMap<usize, Extent>,
     /// Where the step has begun a finding of an excuse's kind for its headers, even if nothing delivers them.
     pub worsened: Scope,
@@ -180,16 +179,8 @@ impl<E: Excused> Walk<'_, E> {
         }
         let [too_complex, worsened, beside_a_mistake] =
             [too_complex, worsened, beside].map(Scope::from_iter);
-        let lapsed = found.iter().filter(|it| matches!(it.0, Outcome::Lapsed(_)));
-        let overlapped = lapsed.flat_map(|(_, (classes, _))| classes).copied().collect();
-        let mut carried = Carried {
-            touched,
-            too_complex,
-            overlapped,
-            worsened,
-            beside_a_mistake,
-            ..Carried::default()
-        };
+        let mut carried =
+            Carried { touched, too_complex, worsened, beside_a_mistake, ..Carried::default() };
         for (outcome, (classes, extent)) in found {
             let extent =
                 extent.into_iter().map(|(fields, it)| (fields, Scope::from_iter(it))).collect();

@@ -234,14 +234,16 @@ impl Replay<'_> {
             Scope::default()
         };
         excuses::remove(&mut self.excuses.current, &due, |_| true);
-        let (lapsing, beside) = (union([&carried.overlapped, &due]), carried.beside_a_mistake);
+        let overlapped = carried.lapsed.into_iter();
+        let mut lapsing = excuses::within(excuses, &due);
+        lapsing.extend(overlapped.map(|(at, own)| Excuse::new(excuses[at].terms.clone(), own)));
         for lapse in &mut self.excuses.lapses {
             lapse.due =
                 union([&lapse.due, &intersection(&carried.touched, &scope_of(&lapse.excuses))]);
         }
-        self.excuses.lapse((Position(position.0 - 1), excuses), &lapsing, &due);
+        self.excuses.lapse(Position(position.0 - 1), &lapsing, &due);
         self.excuses.lapses.iter_mut().for_each(|it| it.edits.extend(step.edits.iter().cloned()));
-        self.excuses.lapse_as_made(position, &beside);
+        self.excuses.lapse_as_made(position, &carried.beside_a_mistake);
 
         let has_made = self.excuses.current[known..].iter().any(|it| it.terms.made == position);
         if has_made || self.excuses.writes.may_be_taken_back_by(step) {

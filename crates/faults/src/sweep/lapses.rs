@@ -12,7 +12,7 @@ use std::slice::from_ref;
 
 use foldhash::HashSet;
 use hopcheck_engine::{Carry, Engine};
-use hopcheck_model::{Change, Op, Position, Scope, Seq, Step, SwitchId, Tables};
+use hopcheck_model::{Change, Kind, Op, Position, Scope, Seq, Step, SwitchId, Tables};
 
 use super::excuses::{self, Excuse, Excuses, Lapse, Terms, scope_of};
 use super::ranges::{difference, intersection, union};
@@ -20,18 +20,17 @@ use super::supply::{Source, Supplier, Unsupplied};
 use super::{Sweep, Verdicts};
 
 impl Excuses {
-    /// Keeps the excuses of some destinations as they were at a position, unless an earlier lapse has them.
-    pub fn lapse(&mut self, (since, excuses): (Position, &[Excuse]), part: &Scope, due: &Scope) {
-        let part = self.unlapsed(excuses, part);
+    /// Keeps some excuses as they were at a position, unless an earlier lapse has them.
+    pub fn lapse(&mut self, since: Position, excuses: &[Excuse], due: &Scope) {
+        let part = self.unlapsed(excuses.to_vec());
         if !part.ranges().is_empty() {
             let (excuses, due) = (excuses::within(excuses, &part), intersection(due, &part));
             self.lapses.push(Lapse { since, edits: Vec::new(), excuses, is_forgiving: false, due });
         }
     }
 
-    /// Where in a part no lapse has all of the excuses.
-    fn unlapsed(&self, excuses: &[Excuse], part: &Scope) -> Scope {
-        let mut own = excuses::within(excuses, part);
+    /// Where the lapses lack some of these excuses.
+    fn unlapsed(&self, mut own: Vec<Excuse>) -> Scope {
         let all = self.lapses.iter().flat_map(|it| it.excuses.iter().map(move |own| (it, own)));
         for (lapse, kept) in all {
             // A review finds the heirs again, and a lapse of their own would take the mistake for its start.
@@ -65,11 +64,13 @@ impl Excuses {
         }
     }
 
-    /// The destinations all of whose excuses a review can bring back.
+    /// The destinations for which a review can bring back every excuse of a black hole.
     pub fn lapsed(&self) -> Scope {
+        let is_a_loss = |it: &Excuse| it.terms.site.topic().0 == Kind::BlackHole;
         let own = self.lapses.iter().filter(|it| !it.is_forgiving).flat_map(|it| &it.excuses);
-        let all = scope_of(own);
-        difference(&all, &self.unlapsed(&self.current, &all))
+        let all = scope_of(own.filter(|it| is_a_loss(it)));
+        let current = excuses::within(&self.current, &all).into_iter().filter(is_a_loss);
+        difference(&all, &self.unlapsed(current.collect()))
     }
 
     /// Where a step begins a finding that a lapse would take for its own, if its mistake has ended since its

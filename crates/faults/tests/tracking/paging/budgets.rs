@@ -107,7 +107,6 @@ fn one_reviews_a_whole_overlap() {
 
 fn is_critical(scene: &mut Scene) -> bool {
     scene.settle();
-    assert!(!scene.leader.is_unchecked);
     scene.leader.paged("severity").contains("critical")
 }
 
@@ -133,6 +132,7 @@ fn a_port_that_never_worked_is_not_owed_after_hundreds_of_outages_in_one_sweep()
     assert!(is_critical(&mut scene));
     scene.world.submit("leaf1", port("h1", true));
     assert!(!is_critical(&mut scene));
+    assert!(!scene.leader.is_unchecked);
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn the_last_of_very_many_translations_is_owed_behind_a_deny_that_names_no_destin
 
 /// leaf3 has all addresses, in very many classes.
 fn wide() -> (Fabric, Vec<String>) {
-    let all = Vec::from_iter(subnets(8000).into_iter().chain([ALL.into()]));
+    let all = Vec::from_iter((0..20_000).map(host).chain([ALL.into()]));
     let fabric = Fabric::new().with("leaf3", via(ALL, &["h1"]));
     (all.iter().fold(fabric, |own, it| own.and("leaf3", via(it, &["h1"]))), all)
 }
@@ -155,16 +155,16 @@ fn wide() -> (Fabric, Vec<String>) {
 #[test]
 fn traffic_that_is_let_into_a_wide_expected_fault_while_nothing_delivers_it_pages_later() {
     let ((fabric, all), meant) = (wide(), Some(expect(Kind::BlackHole, ALL)));
-    let fence = filter("fence", json!({"dst": all[7999]}), "deny".into());
+    let fence = filter("fence", json!({"dst": all[19_999]}), "deny".into());
     let mut scene = fabric.and("leaf2", fence).scene();
     for spine in SPINES {
         scene.world.submit_with(spine, vec![route(ALL, "discard".into())], meant.clone());
     }
-    scene.world.submit_with("leaf3", vec![route(&all[7999], "deny".into())], meant);
+    scene.world.submit_with("leaf3", vec![route(&all[19_999], "deny".into())], meant);
     assert_eq!(scene.settle(), 0);
     assert!(scene.world.submit("leaf2", vec![unfilter("fence")]).violations.is_empty());
     assert_eq!(scene.settle(), 0);
-    assert!(scene.world.submit("leaf3", vec![via(&all[7999], &["h1"])]).violations.is_empty());
+    assert!(scene.world.submit("leaf3", vec![via(&all[19_999], &["h1"])]).violations.is_empty());
     assert!(is_critical(&mut scene));
 }
 

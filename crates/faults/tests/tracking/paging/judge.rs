@@ -383,6 +383,12 @@ fn a_rewritten_address_pages_beside_a_firewalled_rack() {
 }
 
 #[test]
+fn a_finding_that_returns_during_a_mistake_of_another_kind_pages() {
+    check(100098, LEAKY).unwrap();
+    check(100089, Mix { is_firewalled: true, ..SHUTTING }).unwrap();
+}
+
+#[test]
 fn a_port_that_was_retired_is_no_part_of_a_later_outage() {
     check(13073, LEAKY).unwrap();
 }
