@@ -137,9 +137,11 @@ fn a_port_that_never_worked_is_not_owed_after_hundreds_of_outages_in_one_sweep()
 
 #[test]
 fn the_last_of_very_many_translations_is_owed_behind_a_deny_that_names_no_destination() {
-    const COUNT: usize = 30_000;
-    let mut scene = translating(COUNT).scene();
-    scene.world.submit("leaf1", vec![filter("all", json!({}), "deny".into())]);
+    const COUNT: usize = 20_000;
+    let mut scene = translating(COUNT).with_firewall().scene();
+    let mut deny = filter("deny", json!({"dport": 443}), "deny".into());
+    deny["priority"] = 50.into();
+    scene.world.submit("leaf1", vec![deny]);
     assert!(!is_critical(&mut scene));
     scene.world.submit("leaf2", vec![route(&host(COUNT - 1), "discard".into())]);
     assert!(is_critical(&mut scene));

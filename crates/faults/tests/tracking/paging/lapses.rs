@@ -119,6 +119,12 @@ fn an_overlap_that_outlasts_the_history_goes_on_paging_with_a_warning() {
     let mut scene = overlapped_beyond_the_history();
     assert_ne!(scene.settle(), 0, "nothing shows any more what was expected");
     assert!(scene.leader.is_unchecked);
+    scene.leader.fail_over();
+    for (minutes, is_unchecked) in [(10, true), (5, false)] {
+        scene.now_ms += minutes * 60_000;
+        scene.settle();
+        assert_eq!(scene.leader.is_unchecked, is_unchecked);
+    }
 }
 
 #[test]
