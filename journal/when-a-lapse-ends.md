@@ -18,6 +18,12 @@ Only a sweep's end or an `expect` brought a review, so a page depended on when s
 The issue's wording hid a second cause, found by reading. A lapse lasted for a whole class and all kinds. So a mistake for port 80 kept port 443's excuse too, and that finding could end and come back in silence, even with a sweep after each step.
 A review now keeps only the headers that a mistake of the excuse's own kind overlaps. The judge had allowed silence during a mistake of any kind, and now asks for one of the same kind.
 
+Fresh seeds with the stricter judge then showed two more causes, in 5 of 1,800 histories:
+
+- I had trimmed a lapse only at its first review. The mistake's own step can end a finding of another kind, and the next can bring it back. So a lapse now begins trimmed.
+- A review knew only its own lapse's excuses, and took a newer expected fault for the mistake. That lapse never ended (900404). A review now counts no cause that is excused otherwise.
+  My first try ended lapses in each step's own walk. It failed, since it took an excuse that had once hidden a mistake for a mistake, and walks that start only upstream couldn't have done it.
+
 One case stays silent by design: a finding ends and returns while a mistake of its kind stands for its header throughout. That header pages until the mistake is mended, and what is left then is as it was expected.
 
 ## Headers that take over 4,096 matches

@@ -11,6 +11,7 @@
 //! | The sites that matter have few switches upstream, and share no finding with others | Only those are walked |
 //! | The step leads nothing new to an excused site, and alters no delivery | The excuses stay as they are |
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::slice::from_ref;
@@ -43,6 +44,8 @@ pub trait Excused {
 /// What is to be carried.
 pub struct Carry<'a, E> {
     pub excuses: &'a [E],
+    /// Others that hold after the step. They aren't carried, but what they excuse overlaps nothing.
+    pub settled: &'a [E],
     /// The step's own.
     pub expects: &'a [Expect],
     /// The indices of the excuses whose step has only just expected their headers' faults. That covers the
@@ -414,9 +417,10 @@ impl<E: Excused> Case<'_, E> {
             });
         let failing = Vec::from_iter(failing);
         let mistaken = bdd.union(&failing);
+        let unsettled = self.unsettled(bdd, after, &failing);
         let failing = after.findings(bdd, &failing);
-        let mut overlapped = Set::NONE;
-        for (mark, &set) in &failing {
+        let (mut overlapped, open) = (Set::NONE, by_site(bdd, after, &unsettled));
+        for (mark, &set) in &after.findings(bdd, &unsettled) {
             let taken_over = bdd.and(set, get(&meant, mark));
             bdd.grow_by_excess(&mut overlapped, taken_over, get(&unmeant, mark));
         }
@@ -445,6 +449,7 @@ impl<E: Excused> Case<'_, E> {
                 let fine = bdd.or(kept, extended);
                 let lost = bdd.minus(stands, fine);
                 let (left, joined) = (bdd.minus(own, lost), bdd.minus(lost, brought));
+                let joined = bdd.and(joined, get(&open, site));
                 let joined = bdd.and(own, joined);
                 bdd.grow_by(&mut overlapped, joined);
                 let left = if bdd.and(left, stands).is_empty() { Set::NONE } else { left };
@@ -457,6 +462,22 @@ impl<E: Excused> Case<'_, E> {
         self.add_heirs(bdd, before, &sites, outcomes);
         let dead_ends = get(&failing, &Mark::Other(Finding::DeadEnd));
         self.follow_dead_ends(walker, before, dead_ends, outcomes);
+    }
+
+    /// For each root, those of its `failing` headers that no settled excuse covers.
+    fn unsettled(&self, bdd: &mut Bdd, after: &Roots, failing: &[Set]) -> Vec<Set> {
+        let class = self.comparison.sides.after.class;
+        let part = LazyCell::new(|| Scope::from_iter(own_ranges(class.plane, class.dest)));
+        let left = |(root, &set): (&Root, &Set)| {
+            let own =
+                self.carry.settled.iter().filter(|it| {
+                    !set.is_empty() && *it.site() == root.site && it.covers(&root.cause)
+                });
+            let own =
+                class.excused_by(bdd, &Vec::from_iter(own.flat_map(|it| it.matches_in(&part))));
+            bdd.minus(set, own)
+        };
+        zip(&after.all, failing).map(left).collect()
     }
 
     fn forgive(&self, bdd: &mut Bdd, meant: &mut Marks, unmeant: &mut Marks) {

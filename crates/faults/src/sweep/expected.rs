@@ -217,7 +217,15 @@ impl Replay<'_> {
         let excuses = &self.excuses.current.clone();
         let lapsed = &verdicts.is_safe(position).then(|| self.excuses.lapsed()).unwrap_or_default();
         let may_break_intents = verdicts.may_break_intents(position);
-        let carry = Carry { excuses, expects, forgiving: &[], part, lapsed, may_break_intents };
+        let carry = Carry {
+            excuses,
+            settled: &[],
+            expects,
+            forgiving: &[],
+            part,
+            lapsed,
+            may_break_intents,
+        };
         let mut carried = engine.apply_carrying(step, &carry);
         let known = self.excuses.current.len();
         excuses::update(&mut self.excuses.current, &mut carried);

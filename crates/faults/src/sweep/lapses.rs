@@ -7,7 +7,7 @@
 //! That can't tell a finding that has lasted from one that has ended and come back. So a lapse is reviewed
 //! before each step that begins a finding, and lasts only for the headers that a mistake still overlaps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::slice::from_ref;
 
 use foldhash::HashSet;
@@ -89,8 +89,15 @@ impl Excuses {
         let (excuses, none) = (&Vec::from_iter(all), &Scope::default());
         let lapsed = if verdicts.is_safe(position) { part } else { none };
         let may_break_intents = verdicts.may_break_intents(position);
-        let carry =
-            Carry { excuses, expects: &[], forgiving: &[], part, lapsed, may_break_intents };
+        let carry = Carry {
+            excuses,
+            settled: &[],
+            expects: &[],
+            forgiving: &[],
+            part,
+            lapsed,
+            may_break_intents,
+        };
         let carried = before.snapshot().apply_carrying(step, &carry);
         let doubted = verdicts.is_an_alarm(position, step).then_some(&carried.too_complex);
         union(doubted.into_iter().chain([&carried.worsened]))
@@ -104,14 +111,28 @@ impl Excuses {
         (part, at): (&Scope, Position),
     ) -> Result<bool, Unsupplied> {
         let is_due = |it: &mut Lapse| !intersection(&it.due, part).ranges().is_empty();
-        let due = Vec::from_iter(self.lapses.extract_if(.., is_due));
+        let mut due = Vec::from_iter(self.lapses.extract_if(.., is_due));
+        let parts = Vec::from_iter(due.iter().map(|it| intersection(&it.due, part)));
+        let mut queue = VecDeque::from_iter(0..due.len());
         let mut has_given_up = false;
-        for mut lapse in due {
-            let part = intersection(&lapse.due, part);
-            let (engine, step) = net_change(sweep, source, &lapse, (&part, at)).await?;
-            self.current.extend(lapse.review((&engine, &step), &part, &mut has_given_up));
-            self.lapses.push(lapse);
+        while let Some(index) = queue.pop_front() {
+            let lapse = &mut due[index];
+            let part = intersection(&parts[index], &scope_of(&lapse.excuses));
+            if part.ranges().is_empty() {
+                continue;
+            }
+            let (engine, step) = net_change(sweep, source, lapse, (&part, at)).await?;
+            let known = self.current.clone();
+            self.current.extend(lapse.review((&engine, &step), (&part, &known), &mut has_given_up));
+            excuses::tidy(&mut self.current);
+            // Those before it may have taken what it brings back for their mistake.
+            if self.current != known {
+                let shares = |it: &usize| !intersection(&parts[*it], &part).ranges().is_empty();
+                let again = (0..index).filter(shares).filter(|it| !queue.contains(it));
+                queue.extend(Vec::from_iter(again));
+            }
         }
+        self.lapses.extend(due);
         excuses::tidy(&mut self.current);
         Ok(has_given_up)
     }
@@ -122,7 +143,7 @@ impl Lapse {
     fn review(
         &mut self,
         (engine, step): (&Engine, &Step),
-        part: &Scope,
+        (part, settled): (&Scope, &[Excuse]),
         has_given_up: &mut bool,
     ) -> Vec<Excuse> {
         let old = excuses::within(&self.excuses, part);
@@ -132,6 +153,7 @@ impl Lapse {
         let forgiving = &Vec::from_iter(forgiving);
         let carry = Carry {
             excuses: &old,
+            settled,
             expects: &[],
             forgiving,
             part,

@@ -386,6 +386,16 @@ fn a_rewritten_address_pages_beside_a_firewalled_rack() {
 fn a_finding_that_returns_during_a_mistake_of_another_kind_pages() {
     check(100098, LEAKY).unwrap();
     check(100089, Mix { is_firewalled: true, ..SHUTTING }).unwrap();
+    for (seed, mix) in
+        [(901497, FIREWALLED), (901531, FIREWALLED), (900186, LEAKY), (900219, LEAKY)]
+    {
+        check(seed, mix).unwrap();
+    }
+}
+
+#[test]
+fn so_does_one_that_was_expected_beside_a_mistake_which_is_over() {
+    check(900404, LEAKY).unwrap();
 }
 
 #[test]
