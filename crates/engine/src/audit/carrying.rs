@@ -9,7 +9,7 @@
 //! | if | then |
 //! |---|---|
 //! | The sites that matter have few switches upstream, and share no finding with others | Only those are walked |
-//! | The step leads nothing new to an excused site, and alters no delivery | The excuses stay as they are |
+//! | The step leads nothing new to an excused site, alters no delivery, and ends no mistake | The excuses stay as they are |
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,9 +52,10 @@ pub struct Carry<'a, E> {
     /// findings of entries which a mistake keeps from coming to them.
     pub forgiving: &'a [usize],
     pub part: &'a Scope,
-    /// Where the step is safe, and the caller needn't hear of a black hole that overlaps an excused one or is its heir.
+    /// Where the caller needn't hear of a black hole that overlaps an excused one or is its heir.
     pub lapsed: &'a Scope,
-    /// False if the step is known to bring no finding of an intent.
+    /// False if the step is known to bring no dead end, and no finding of an intent.
+    pub may_bring_dead_ends: bool,
     pub may_break_intents: bool,
 }
 
@@ -92,6 +93,8 @@ pub struct Carried {
     pub lapsed: BTreeMap<usize, Extent>,
     /// Where the step has begun a finding of an excuse's kind for its headers, even if nothing delivers them.
     pub worsened: Scope,
+    /// Where it is lapsed, and the step has at most led packets into other black holes. So no mistake has ended.
+    pub deepened: Scope,
     /// Where the step has brought a cause for headers that have an unexcused one too.
     pub beside_a_mistake: Scope,
     /// By an excuse's index: the destinations of which it loses headers, and what it keeps there.
@@ -115,6 +118,7 @@ enum Outcome {
 struct Outcomes {
     sets: Vec<(Outcome, Set)>,
     is_worsened: bool,
+    is_deepened: bool,
     is_beside_a_mistake: bool,
 }
 
@@ -143,7 +147,8 @@ impl<E: Excused> Walk<'_, E> {
         let part =
             Scope::from_iter(touched.ranges().iter().flat_map(|&it| self.carry.part.within(it)));
         let areas = clip_to(&part, areas).into_iter().map(|it| Area { focus: None, ..it });
-        let [mut too_complex, mut worsened, mut beside]: [Vec<KeyRange>; 3] = Default::default();
+        let [mut too_complex, mut worsened, mut deepened, mut beside]: [Vec<KeyRange>; 4] =
+            Default::default();
         let states = &mut States::default();
         let mut found = BTreeMap::<Outcome, (Vec<KeyRange>, BTreeMap<_, Vec<KeyRange>>)>::new();
         for class in areas.flat_map(|it| it.classes(plane)) {
@@ -163,12 +168,14 @@ impl<E: Excused> Walk<'_, E> {
                     outcomes,
                 ))
             });
-            let Some((outcomes, Outcomes { is_worsened, is_beside_a_mistake, .. })) = outcomes
+            let Some((outcomes, Outcomes { is_worsened, is_deepened, is_beside_a_mistake, .. })) =
+                outcomes
             else {
                 too_complex.extend(own.ranges());
                 continue;
             };
             worsened.extend(own.ranges().iter().filter(|_| is_worsened));
+            deepened.extend(own.ranges().iter().filter(|_| is_deepened));
             beside.extend(own.ranges().iter().filter(|_| is_beside_a_mistake));
             let key = |&dst: &u128| Key { dst, ..class.dest.first() };
             for (outcome, matches) in outcomes {
@@ -180,10 +187,16 @@ impl<E: Excused> Walk<'_, E> {
                 }
             }
         }
-        let [too_complex, worsened, beside_a_mistake] =
-            [too_complex, worsened, beside].map(Scope::from_iter);
-        let mut carried =
-            Carried { touched, too_complex, worsened, beside_a_mistake, ..Carried::default() };
+        let [too_complex, worsened, deepened, beside_a_mistake] =
+            [too_complex, worsened, deepened, beside].map(Scope::from_iter);
+        let mut carried = Carried {
+            touched,
+            too_complex,
+            worsened,
+            deepened,
+            beside_a_mistake,
+            ..Carried::default()
+        };
         for (outcome, (classes, extent)) in found {
             let extent =
                 extent.into_iter().map(|(fields, it)| (fields, Scope::from_iter(it))).collect();
@@ -289,9 +302,16 @@ impl<E: Excused> Walk<'_, E> {
         self.carry.forgiving.is_empty().then_some(())?;
         let (network, has) = (class.plane.network(), |kind| topics.contains(&(kind, None)));
         let is_expected = |kind| self.carry.expects.iter().any(|it| it.kind == kind);
+        let spared = |bdd: &mut Bdd, cause: &Cause| {
+            let site = Site::Loss(network.switch_name(switch_of(cause)).clone());
+            let own = excused.iter().map(|it| (&self.carry.excuses[it.0], it.1));
+            let own =
+                own.filter(|it| *it.0.site() == site && it.0.covers(&cause.describe(network)));
+            bdd.union(&Vec::from_iter(own.map(|it| it.1)))
+        };
         let (mut shift, mut expected) = (None, Vec::new());
         if topics.iter().any(|it| is_expected(it.0)) {
-            let own = shift.insert(Shift::of(walker, class, states)?);
+            let own = shift.insert(Shift::of(walker, class, states, spared)?);
             (!(own.has_a_loop && is_expected(Kind::Loop))).then_some(())?;
             expected.extend(own.gaining.iter().filter(|it| is_expected(it.kind())).map(switch_of));
             expected.extend(own.delivering.iter().filter(|_| is_expected(Kind::Inconsistent)));
@@ -308,25 +328,27 @@ impl<E: Excused> Walk<'_, E> {
         }
 
         expected.is_empty().then_some(())?;
-        let shift = shift.or_else(|| Shift::of(walker, class, states))?;
+        let shift = shift.or_else(|| Shift::of(walker, class, states, spared))?;
         let is_excused = |switch| switches.contains(&Some(switch));
         let is_lapsed =
             Scope::from_iter(own.ranges().iter().flat_map(|&it| self.carry.lapsed.within(it)))
                 == *own;
+        // Only a walk from all starts shows that a dead end has lasted.
+        let is_lapsed =
+            is_lapsed && !(self.carry.may_bring_dead_ends && sites.contains(&&Site::DeadEnd));
         let matters = |it: &Cause| match it.kind() {
             Kind::BlackHole => has(Kind::BlackHole) && (!is_lapsed || is_excused(switch_of(it))),
             kind => has(kind),
         };
-        // An excuse for a dead end lasts only as long as that does, which no other excuse's site shows.
-        let may_end =
-            |it: &Cause| it.kind() == Kind::Inconsistent || sites.contains(&&Site::DeadEnd);
         let is_inert = shift.delivering.is_empty()
             && !shift.delivers_less
             && !(shift.has_a_loop && has(Kind::Loop))
+            // An excused cause may inherit the blame for an entry that is cut off.
+            && !(shift.ends_a_mistake && has(Kind::BlackHole))
             && !shift.gaining.iter().any(matters)
-            && !shift.losing.iter().any(|it| may_end(it) && matters(it))
+            && !shift.losing.iter().any(|it| it.kind() == Kind::Inconsistent && matters(it))
             && !changed_switches(class).into_iter().any(is_excused);
-        is_inert.then(Outcomes::default)
+        is_inert.then(|| Outcomes { is_deepened: is_lapsed, ..Outcomes::default() })
     }
 
     /// `None` unless all the findings that bear on the outcomes are those of these switches and their entries.

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use hopcheck_core::Cause;
-use hopcheck_model::{End, Name, Op, Port, Step, SwitchId};
+use hopcheck_model::{End, Kind, Name, Op, Port, Step, SwitchId};
 
 use super::deliveries::states_of;
 use crate::Engine;
 use crate::area::changed_switches;
 use crate::overlay::rewriters;
-use crate::sets::Set;
+use crate::sets::{Bdd, Set};
 use crate::store::{Side, Sided, View};
 use crate::walk::{Analysis, Class, Target, Vertex, Walker};
 
@@ -90,6 +90,8 @@ pub(super) struct Shift {
     pub delivering: BTreeSet<SwitchId>,
     pub delivers_less: bool,
     pub has_a_loop: bool,
+    /// Some state no longer leads a header to any black hole that isn't excused for it.
+    pub ends_a_mistake: bool,
 }
 
 /// Each changed switch's distinct states, which all classes of a step share.
@@ -98,7 +100,12 @@ pub(super) struct States(HashMap<SwitchId, Vec<Sided<Vertex>>>);
 
 impl Shift {
     /// `None` for an edit, which adds and removes states, and if there are too many causes.
-    pub fn of(walker: &mut Walker, class: &Class, States(known): &mut States) -> Option<Self> {
+    pub fn of(
+        walker: &mut Walker,
+        class: &Class,
+        States(known): &mut States,
+        excused: impl Fn(&mut Bdd, &Cause) -> Set,
+    ) -> Option<Self> {
         (!class.plane.is_edited()).then_some(())?;
         let (views, mut states) = (Sided::from_fn(|side| class.plane.view(side)), Vec::new());
         for switch in changed_switches(class) {
@@ -135,19 +142,25 @@ impl Shift {
             }
         }
         (causes.len() <= MOST_CAUSES).then_some(())?;
+        let mut mistaken = vec![[Set::NONE; 2]; states.len()];
         for (cause, seeds) in causes {
             let leads_there = Sided::from_fn(|side| {
                 sides[side].graph.backward(bdd, seeds[side].iter().copied(), |_| true)
             });
             let (mut more, mut fewer) = (Set::NONE, Set::NONE);
-            for (_, own) in &states {
+            let spared =
+                if cause.kind() == Kind::BlackHole { excused(bdd, &cause) } else { Set::ALL };
+            for ((_, own), [was, is]) in states.iter().zip(&mut mistaken) {
                 let [old, new] = Side::BOTH.map(|side| leads_there[side][own[side]]);
                 bdd.grow_by_excess(&mut more, new, old);
                 bdd.grow_by_excess(&mut fewer, old, new);
+                bdd.grow_by_excess(was, old, spared);
+                bdd.grow_by_excess(is, new, spared);
             }
             shift.gaining.extend((!more.is_empty()).then(|| cause.clone()));
             shift.losing.extend((!fewer.is_empty()).then_some(cause));
         }
+        shift.ends_a_mistake = mistaken.into_iter().any(|[was, is]| !bdd.minus(was, is).is_empty());
         Some(shift)
     }
 }

@@ -44,6 +44,7 @@ pub(super) async fn audit(
         present: agenda.scope,
         through,
         excuses,
+        mended: union(sweep.debts.excuses.lapses.iter().map(|it| &it.due)),
         has_given_up: false,
     };
     let mut excuses = sweep.debts.excuses.within(&own);
@@ -88,6 +89,8 @@ struct Replay<'a> {
     /// Later steps make no excuses, since another replay has seen to that.
     through: Position,
     excuses: Excuses,
+    /// Where a lapse's mistake may have ended since its last review.
+    mended: Scope,
     has_given_up: bool,
 }
 
@@ -151,9 +154,14 @@ impl Replay<'_> {
             }
             let expected = intersection(&expected_by(&step, &expects, now.network()), &scope);
             let verdicts = &self.sweep.verdicts;
-            let worsened = self.excuses.lapses_worsened_by((position, &step), verdicts, &engine);
+            let worsened = self.excuses.lapses_worsened_by(
+                (position, &step),
+                verdicts,
+                (&engine, &self.mended),
+            );
             let (at, due) = (Position(position.0 - 1), union([&expected, &worsened]));
             self.has_given_up |= self.excuses.review(self.sweep, source, (&due, at)).await?;
+            self.mended = difference(&self.mended, &due);
             let part = union(watched().chain([&expected]));
             self.take((position, &step, &expects), &mut engine, [&part, &expected]);
             watch = Watch::new(&self.excuses, &engine);
@@ -215,7 +223,8 @@ impl Replay<'_> {
     ) {
         let (verdicts, before) = (&self.sweep.verdicts, &engine.snapshot());
         let excuses = &self.excuses.current.clone();
-        let lapsed = &verdicts.is_safe(position).then(|| self.excuses.lapsed()).unwrap_or_default();
+        let lapsed = &self.excuses.lapsed();
+        let may_bring_dead_ends = !verdicts.is_safe(position);
         let may_break_intents = verdicts.may_break_intents(position);
         let carry = Carry {
             excuses,
@@ -225,6 +234,7 @@ impl Replay<'_> {
             part,
             lapsed,
             may_break_intents,
+            may_bring_dead_ends,
         };
         let mut carried = engine.apply_carrying(step, &carry);
         let known = self.excuses.current.len();
@@ -248,6 +258,9 @@ impl Replay<'_> {
         for lapse in &mut self.excuses.lapses {
             lapse.due =
                 union([&lapse.due, &intersection(&carried.touched, &scope_of(&lapse.excuses))]);
+        }
+        if !self.excuses.lapses.is_empty() {
+            self.mended = union([&self.mended, &difference(&carried.touched, &carried.deepened)]);
         }
         self.excuses.lapse(Position(position.0 - 1), &lapsing, &due);
         self.excuses.lapses.iter_mut().for_each(|it| it.edits.extend(step.edits.iter().cloned()));

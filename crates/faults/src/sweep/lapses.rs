@@ -74,20 +74,19 @@ impl Excuses {
     }
 
     /// Where a step begins a finding that a lapse would take for its own, if its mistake has ended since its
-    /// last review. A safe step that leads nothing new to an expected cause begins none.
+    /// last review. That may be so in the `part`.
     pub fn lapses_worsened_by(
         &self,
         (position, step): (Position, &Step),
         verdicts: &Verdicts,
-        before: &Engine,
+        (before, part): (&Engine, &Scope),
     ) -> Scope {
-        let part = &union(self.lapses.iter().map(|it| &it.due));
+        let part = &intersection(&union(self.lapses.iter().map(|it| &it.due)), part);
         if part.ranges().is_empty() {
             return Scope::default();
         }
         let all = self.lapses.iter().flat_map(|it| excuses::within(&it.excuses, &it.due));
-        let (excuses, none) = (&Vec::from_iter(all), &Scope::default());
-        let lapsed = if verdicts.is_safe(position) { part } else { none };
+        let (excuses, lapsed) = (&Vec::from_iter(all), &Scope::default());
         let may_break_intents = verdicts.may_break_intents(position);
         let carry = Carry {
             excuses,
@@ -97,6 +96,7 @@ impl Excuses {
             part,
             lapsed,
             may_break_intents,
+            may_bring_dead_ends: true,
         };
         let carried = before.snapshot().apply_carrying(step, &carry);
         let doubted = verdicts.is_an_alarm(position, step).then_some(&carried.too_complex);
@@ -159,6 +159,7 @@ impl Lapse {
             part,
             lapsed: &Scope::default(),
             may_break_intents: true,
+            may_bring_dead_ends: true,
         };
         let mut carried = engine.snapshot().apply_carrying(step, &carry);
         // The mistake itself may have moved.
