@@ -42,3 +42,13 @@ The audit's search reads only matches. It skips all of a diagram's destinations 
 
 Seed 16023 was listed as an expected inconsistency that warned. A change with no `expect` had made all 200 denied sources inconsistent, and a later filter ended that for one of them.
 The judge followed only that one, so it saw no finding, while 199 stood. It now follows a second source, and the same history passes with the product unchanged.
+
+## Results
+
+With all of that, `paging/judge.rs` ran 4,600 fresh seeds in five mixes. No finding that came back was silent. Four histories failed in other ways, as they do without these changes:
+
+| seed and mix | what happened |
+|---|---|
+| 921535 and 921628, firewalled with shuts | A port of a translated address that never worked was critical, as in 14563 |
+| 922664, with a leak | No `expect` has a part. An alert named `0.0.0.0/0`, and none the rack |
+| 920841, firewalled | An address and its server's rack were withdrawn everywhere, as expected. A later change with no `expect` set the translation again, and it warned that the server has no route. That is true, and any new translation would, so the manual now says so. The judge allows it only once something is delivered |
