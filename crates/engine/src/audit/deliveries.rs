@@ -78,7 +78,22 @@ impl Engine {
         self.ask(part, own, |walk| [walk.delivered_by(switch, &[Reach::Neighbours])])
     }
 
-    /// The whole destinations of those, which is quicker still.
+    /// The others that it would deliver from some port, if they came there.
+    pub fn withheld_from(
+        &mut self,
+        switch: SwitchId,
+        part: &Scope,
+        own: &mut FieldSets,
+    ) -> Bounded<1> {
+        self.ask(part, own, |walk| {
+            let view = walk.class.plane.view(Side::After);
+            let possible = walk.delivered(view, &states_of(view, &[switch]));
+            let sure = walk.delivered_by(switch, &[Reach::Neighbours]);
+            [walk.bdd().minus(possible, sure)]
+        })
+    }
+
+    /// The whole destinations that it delivers from there, which is quicker still.
     pub fn reached_near(
         &mut self,
         switch: SwitchId,

@@ -60,6 +60,9 @@ pub(super) struct Nominations {
     rewriting: BTreeSet<KeyRange>,
     /// What some switch has come to deny, whatever the other fields.
     blocked: Vec<KeyRange>,
+    /// Where a switch may have come to handle otherwise what it claims, if only for a while.
+    altered: BTreeMap<SwitchId, Vec<KeyRange>>,
+    has_edits: bool,
     /// These may have had filters that they no longer have.
     refiltered: BTreeSet<SwitchId>,
     /// What any step may have moved, and what the harmful ones may have.
@@ -146,6 +149,16 @@ impl Nominations {
                 self.blocked.extend(destinations(&filter.matching, network).ranges());
             }
         }
+        for it in &moves.filters {
+            for (filter, _) in it.before.iter().chain(&it.after) {
+                let own = destinations(&filter.matching, network);
+                self.altered.entry(it.switch).or_default().extend(own.ranges());
+            }
+        }
+        for (&switch, own) in ended.iter().chain(&denying) {
+            self.altered.entry(switch).or_default().extend(own);
+        }
+        self.has_edits |= !step.edits.is_empty();
         let refilters =
             |op: &Op| matches!(op, Op::SetFilter(_) | Op::DeleteFilter { .. } | Op::Clear);
         self.refiltered.extend(step.ops().filter(|it| refilters(it.1)).map(|it| it.0));
@@ -207,6 +220,8 @@ impl Nominations {
         }
 
         let mut watched = union([&failing, &blocked, &silent]);
+        let plain = difference(&watched, &union(ended.values().chain([&relayed, &covered])));
+        watched = difference(&watched, &self.fully_served(now, claims, &plain));
         self.steps.retain(|_, it| {
             it.is_suspect &= !is_empty(&watched);
             it.ended.retain(|id, _| {
@@ -272,6 +287,28 @@ impl Nominations {
                 !is_empty(own)
             });
         }
+    }
+
+    /// The destinations in a part of which all that can have been delivered since the last sweep is delivered
+    /// now: only their own switches' routes deliver them, those are as they were, and all that they admit comes.
+    fn fully_served(&mut self, now: &mut Engine, claims: &Claims, part: &Scope) -> Scope {
+        if self.has_edits {
+            return Scope::default();
+        }
+        let altered = scopes(std::mem::take(&mut self.altered));
+        let (mut all, mut others) = (Vec::new(), Vec::new());
+        for (&switch, claimed) in &claims.by_switch {
+            let own = intersection(claimed, part);
+            if !is_empty(&own) {
+                let Bounded { found: [withheld], unknown } =
+                    now.withheld_from(switch, &own, &mut FieldSets::default());
+                others.extend([withheld.iter().map(|it| it.range).collect(), unknown]);
+                others.extend(altered.get(&switch).map(|it| intersection(it, &own)));
+                all.push(own);
+            }
+        }
+        let indirect = [&claims.rewritten, &claims.diverting];
+        difference(&union(&all), &union(others.iter().chain(indirect)))
     }
 
     /// What is rewritten inside some local prefix, and so seems to be delivered whatever happens.
