@@ -45,7 +45,7 @@ The judge followed only that one, so it saw no finding, while 199 stood. It now 
 
 ## Results
 
-With all of that, `paging/judge.rs` ran 4,600 fresh seeds in five mixes. No finding that came back was silent. Four histories failed in other ways, as they do without these changes:
+With all of that, `paging/judge.rs` ran 4,840 fresh seeds in six mixes. No finding that came back was silent. Four histories failed in other ways, as they do without these changes:
 
 | seed and mix | what happened |
 |---|---|
