@@ -4,6 +4,7 @@
 //! ports are as they were dumped. A premise says how far those may change. One that holds has no
 //! effect at all, and one that is broken stands for an unmodelled rule.
 
+mod bypass;
 mod daemon;
 mod earlier;
 mod exits;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::bypass::{Bypass, Way};
 pub use self::daemon::DaemonRoutes;
 pub use self::exits::{DoubtedExits, ManagementPorts};
 pub use self::ports::{DumpedPort, PortState, Routing};
@@ -63,6 +65,8 @@ pub enum Claim {
     Volatile(VolatilePorts),
     /// The port that its id names hasn't been set down since its dump: see [`Op::implied`].
     Unshut,
+    /// None of some flows passes the switch between two places that are joined without it.
+    Bypass(Box<Bypass>),
 }
 
 /// The packets that are in doubt where a route breaks a claim. `arrivals` may limit them further.
@@ -127,6 +131,11 @@ impl Claim {
             Claim::Daemon(routes) => Match { vrf: Some(routes.vrf), ..Match::ANY },
             _ => Match::ANY,
         }
+    }
+
+    /// That of the switch's own routes which it is about.
+    pub fn vrf(&self) -> Option<VrfId> {
+        if let Claim::Bypass(it) = self { Some(it.vrf) } else { self.matching().vrf }
     }
 
     /// The other addresses that it puts in doubt.
@@ -199,6 +208,7 @@ pub struct Premises {
     of_routes: BTreeMap<(VrfId, Prefix), ById>,
     of_ports: ById,
     of_daemon: ById,
+    of_bypasses: ById,
     lowered: ById,
     volatile: ById,
 }
@@ -263,6 +273,7 @@ impl Premises {
             | Claim::Dumped(_)
             | Claim::Carried { .. } => Some(&mut self.of_ports),
             Claim::Daemon(_) => Some(&mut self.of_daemon),
+            Claim::Bypass(_) => Some(&mut self.of_bypasses),
             Claim::Lowered => Some(&mut self.lowered),
             Claim::Volatile(_) => Some(&mut self.volatile),
             Claim::Filter(_) | Claim::Unshut => None,
