@@ -8,12 +8,12 @@ Seeds are those of `crates/faults/tests/tracking/paging/judge.rs`, and each open
 | what happens | cause | state |
 |---|---|---|
 | Past a sweep's budget, a mistake steers tunnelled packets into an expected fault, and no alert names them (17267) | The walk upstream of the fault followed only the class's own routes. It missed the switches that send its packets there in another form | Mended: the search also starts at each switch that rewrites the class |
-| Past the budget, an entry's unexpected loss moves into an expected fault by a `safe` step, and its alert ends (263) | By reading, the review takes the verdict's word, which has no new finding. The judge had hidden it | Open |
+| Past the budget, an entry's unexpected loss moves into an expected fault by a `safe` step, and its alert ends (263) | By reading, the review takes the verdict's word, which has no new finding. The judge had hidden it | Mended: [sweeps have no budgets](../../sweeps-without-budgets.md) |
 | With full budgets, a translated address's alert falls to a warning after an expected change, and stays one in a later outage with no `expect` (0, with denied sources) | The sweep lists the loss as owed, so by reading the fault is in how alerts follow it. The judge had hidden it | Open. `so_it_is_with_hundreds_of_denied_sources` leaves that seed to its expected failure |
 | A port that was always denied is critical (40548) | It was listed with a debt of its address | Mended by another's fix, and now a test |
 | A finding ends in a mistake, comes back as it was expected, and is silent (50486, 50648, 14570, 12950, 12406, 14085) | Only a sweep ended a lapse | [Mended](../../when-a-lapse-ends.md) |
-| Past the budget, an expected loss comes to cut entries off beside a loop, and only the loop pages (40648) | Not traced | Open |
-| Needless alerts after overlapping mistakes (30515, 14563) | Not traced | Open |
+| Past the budget, an expected loss comes to cut entries off beside a loop, and only the loop pages (40648) | Not traced | Mended: [sweeps have no budgets](../../sweeps-without-budgets.md) |
+| Needless alerts after overlapping mistakes (30515, 14563) | In 30515 an heir began a second lapse | That is mended, and 14563 is open |
 | A needless warning for an inconsistency (16023) | The judge followed one of 200 denied sources | [The warning was right](../../when-a-lapse-ends.md#the-needless-warning-was-right) |
 | A host port was shut with an `expect` on 0.8.0. After the upgrade the port comes up, its prefix isn't back, and nothing pages (`maintenance.py NEW server-down-on-purpose OLD`, and `host-port-back-then-null`) | By reading, 0.8.0 retired the prefix at the shut, so no debt was stored. 0.8.0 alone is silent too, and the new build alone pages | Open |
 
