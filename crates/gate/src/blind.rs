@@ -286,6 +286,15 @@ impl BlindSpots {
         })
     }
 
+    /// Whether any switch may still have a backup's tables.
+    pub fn awaits_resyncs<T>(&self, sequencer: &Sequencer<T>, network: &Network) -> bool {
+        let noted = self.missing.iter().filter(|it| it.1.is_restored).map(|it| *it.0);
+        let added =
+            self.aftermath.into_iter().flat_map(|it| it.slots..network.switch_slots() as u32);
+        let mut all = noted.chain(added.map(SwitchId));
+        all.any(|it| network.has_switch(it) && !sequencer.is_vouched_for(it))
+    }
+
     /// These switches, the stale ones, and those that lack an agent.
     pub fn spots<T>(&self, sequencer: &Sequencer<T>, network: &Network) -> Spots {
         let Spots(mut all) = self.silent(sequencer, network);

@@ -188,18 +188,25 @@ impl Outage {
 
     /// Those of its debts and root causes that still stand.
     fn own_shares<'a>(&self, listing: &'a Listing, shared: &BTreeSet<Name>) -> Vec<Share<'a>> {
-        let Sample { steps, probe, fault, part, .. } = &self.sample;
-        let owed = steps.iter().flat_map(|step| listing.owed_by(step, probe.kind)).map(|listed| {
-            Share { listed, fault: &listed.fault, destinations: Destination::all_of(&listed.fault) }
+        let Sample { steps, probe, fault, .. } = &self.sample;
+        let owed = steps.iter().flat_map(|step| listing.owed_by(step, probe.kind));
+        let owed = owed.filter(|it| it.is_mild || !self.sample.is_mild).map(|listed| Share {
+            listed,
+            fault: &listed.fault,
+            destinations: Destination::all_of(&listed.fault),
         });
         let own = Destination::all(&fault.witness.addresses);
         let mut ids = Vec::from_iter(&self.causes);
         ids.sort_by_key(|it| **it != self.id);
         let standing = ids.into_iter().filter_map(|id| {
             let listed = listing.causes.get(id)?;
-            let fault =
-                if shared.contains(id) { listing.cause_in(id, part)? } else { &listed.fault };
-            let all = [&Destination::all_of(&listed.fault), listing.watched_names(listed)];
+            let fault = if shared.contains(id) {
+                listing.cause_in(id, &self.sample)?
+            } else {
+                &listed.fault
+            };
+            let all =
+                [&Destination::all_of(&listed.fault), listing.watched_names(listed, &self.sample)];
             let left = own.iter().flat_map(|it| it.renamed(all, Destination::covers));
             Some(Share { listed, fault, destinations: left.collect() })
         });
@@ -221,7 +228,8 @@ impl Outage {
             return Vec::new();
         }
         let share = |listed: &'a Sample| {
-            let names = [&Destination::all_of(&listed.fault), listing.watched_names(listed)];
+            let names =
+                [&Destination::all_of(&listed.fault), listing.watched_names(listed, &self.sample)];
             let mut destinations =
                 Vec::from_iter(left.iter().flat_map(|it| it.renamed(names, Destination::may_meet)));
             // A debt hides the root causes under it, which would page anew once it is paid.
@@ -455,6 +463,9 @@ impl Pages {
             let vrf = network.past_vrf_id(&listed.header().vrf);
             let named = Destination::all(indices.iter().flat_map(|&it| self.outages[it].named()));
             let mut rest = Destination::all_of(&listed.fault);
+            let mut mild = Destination::all(&listing.mild[&id]);
+            mild.retain(|own| !rest.iter().any(|it| it.covers(own)));
+            rest.append(&mut mild);
             rest.retain(|own| !named.iter().any(|it| it.covers(own)));
             for Destination { words, prefix, .. } in rest {
                 let has_it = |it: &&usize| {

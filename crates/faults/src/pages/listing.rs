@@ -1,6 +1,6 @@
 //! What a sweep has listed, and the samples that this ends and begins.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hopcheck_ledger::Ledger;
 use hopcheck_model::{Fault, Kind, Name, Network, Position, Scope, Waiver};
@@ -13,7 +13,7 @@ use crate::moments::before;
 use crate::probes::listed_headers;
 use crate::register::id_of;
 use crate::replay::Probe;
-use crate::sweep::{self, Found, Lookback};
+use crate::sweep::{self, Found, Lookback, Watched};
 
 /// A root cause whose witness keeps moving has this many samples at a time.
 const SAMPLES_PER_CAUSE: usize = 8;
@@ -28,53 +28,70 @@ pub(super) struct Listing<'a> {
     /// By the step that owes them, and kind.
     owed: BTreeMap<(Culprit, Kind), Vec<Sample>>,
     pub gained: Vec<Sample>,
+    /// By id, the part of a root cause that a deny has left owed.
+    denied: BTreeMap<Name, Sample>,
+    /// By id, the further destinations of a grave root cause, which may never have worked.
+    pub mild: BTreeMap<Name, Vec<String>>,
     pub waivers: &'a [Waiver],
     watches: &'a [Scope],
-    watched: Vec<Vec<Fault>>,
-    /// By id, the destinations that the watches name.
-    watched_names: BTreeMap<Name, Vec<Destination>>,
+    watched: Vec<Watched>,
+    /// By id, the destinations that the watches name, without the mild ones and with them.
+    watched_names: BTreeMap<(Name, bool), Vec<Destination>>,
 }
 
 impl<'a> Listing<'a> {
     /// It was made `at` one position, and the sweep before it at an `earlier` one.
     fn new(
-        (found, watched): (Vec<Found>, Vec<Vec<Fault>>),
+        (found, watched): (Vec<Found>, Vec<Watched>),
         asked: &'a Asked,
         (earlier, at): (Position, Position),
         network: &Network,
     ) -> Self {
         let (mut causes, mut owed, mut gained) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
-        for Found { fault, origin, is_mild, is_lost_everywhere } in found {
-            let sample = |origin, opened, seen| {
+        let (mut all_denied, mut all_mild) = (BTreeMap::new(), BTreeMap::new());
+        for Found { fault, origin, is_mild, is_lost_everywhere, denied, mild } in found {
+            let sample = |fault, origin, opened, seen| {
                 let own = Sample::new(fault, origin, opened, network);
                 let nature = is_lost_everywhere.then_some(Nature::LostEverywhere).or(own.nature);
                 Sample { nature, is_mild: is_mild || own.is_mild, is_listed: true, seen, ..own }
             };
             match origin {
                 sweep::Origin::Cause => {
-                    let own = sample(Origin::Cause, before(at, asked.now_ms), earlier);
-                    causes.insert(id_of(&own.fault), Sample { unlisted_at: earlier, ..own });
+                    let (id, opened) = (id_of(&fault), before(at, asked.now_ms));
+                    let new = |fault, origin| Sample {
+                        unlisted_at: earlier,
+                        ..sample(fault, origin, opened.clone(), earlier)
+                    };
+                    all_denied.extend(denied.map(|it| (id.clone(), new(it, Origin::Denied))));
+                    all_mild.insert(id.clone(), mild);
+                    causes.insert(id, new(fault, Origin::Cause));
                 }
                 sweep::Origin::Owed(since) => {
                     let steps = [Culprit::of(&since)].into();
-                    let mut own = Sample { steps, ..sample(Origin::Part, since, at) };
+                    let mut own = Sample { steps, ..sample(fault, Origin::Part, since, at) };
                     own.is_mild = own.probe.kind == Kind::Inconsistent;
                     let key = (Culprit::of(&own.opened), own.probe.kind);
                     owed.entry(key).or_insert_with(Vec::new).push(own);
                 }
                 sweep::Origin::Gained(since, part) => {
-                    gained.push(Sample { part, ..sample(Origin::Part, since, at) });
+                    gained.push(Sample { part, ..sample(fault, Origin::Part, since, at) });
                 }
             }
         }
         let mut watched_names = BTreeMap::<_, Vec<_>>::new();
-        for fault in watched.iter().flatten() {
-            watched_names.entry(id_of(fault)).or_default().extend(Destination::all_of(fault));
+        for (faults, is_mild) in watched.iter().flat_map(|it| [(&it.grave, false), (&it.all, true)])
+        {
+            for fault in faults {
+                let known = watched_names.entry((id_of(fault), is_mild)).or_default();
+                known.extend(Destination::all_of(fault));
+            }
         }
         Self {
             causes,
             owed,
             gained,
+            denied: all_denied,
+            mild: all_mild,
             waivers: &asked.in_force,
             watches: &asked.watches,
             watched,
@@ -87,9 +104,10 @@ impl<'a> Listing<'a> {
         self.causes.values().chain(self.owed.values().flatten())
     }
 
-    /// The destinations that the watches name for one of those.
-    pub fn watched_names(&self, listed: &Sample) -> &[Destination] {
-        let names = self.watched_names.get(&id_of(&listed.fault));
+    /// The destinations that the watches name for one of those, as far as they can be the asker's.
+    pub fn watched_names(&self, listed: &Sample, asker: &Sample) -> &[Destination] {
+        let names =
+            self.watched_names.get(&(id_of(&listed.fault), listed.is_mild || asker.is_mild));
         names.filter(|_| listed.steps.is_empty()).map_or(&[], Vec::as_slice)
     }
 
@@ -118,11 +136,15 @@ impl<'a> Listing<'a> {
         }
     }
 
-    /// The root cause, if it is listed: within the part, if that was watched.
-    pub fn cause_in(&self, id: &Name, part: &Scope) -> Option<&Fault> {
-        let whole = &self.causes.get(id)?.fault;
-        match self.watches.iter().position(|it| it == part) {
-            Some(index) => self.watched[index].iter().find(|it| id_of(it) == *id),
+    /// The root cause, if it is listed: within the asker's part, if that was watched.
+    pub fn cause_in(&self, id: &Name, asker: &Sample) -> Option<&Fault> {
+        let Sample { fault: whole, is_mild, .. } = self.causes.get(id)?;
+        match self.watches.iter().position(|it| *it == asker.part) {
+            Some(index) => {
+                let Watched { grave, all } = &self.watched[index];
+                let faults = if *is_mild || asker.is_mild { all } else { grave };
+                faults.iter().find(|it| id_of(it) == *id)
+            }
             None => Some(whole),
         }
     }
@@ -166,7 +188,7 @@ impl Pages {
     /// Ends the outages that it doesn't list, and samples what it lists beyond the others.
     pub(super) fn take_listing(
         &mut self,
-        (found, watched, grown): (Vec<Found>, Vec<Vec<Fault>>, Vec<Fault>),
+        (found, watched, grown): (Vec<Found>, Vec<Watched>, Vec<Fault>),
         asked: &Asked,
         (broken, earlier): (&[Lookback], Position),
         (ledger, network): (&Ledger, &Network),
@@ -180,8 +202,8 @@ impl Pages {
                 && match it.origin {
                     // The owed are sampled afresh, since their age is in the debts.
                     _ if !it.steps.is_empty() => true,
-                    Origin::Part | Origin::Growth => {
-                        listing.cause_in(&id_of(&it.fault), &it.part).is_none()
+                    Origin::Part | Origin::Growth | Origin::Denied => {
+                        listing.cause_in(&id_of(&it.fault), it).is_none()
                     }
                     _ => !listing.causes.contains_key(&id_of(&it.fault)),
                 }
@@ -216,12 +238,12 @@ impl Pages {
         network: &Network,
     ) {
         let mut telling = BTreeMap::<&Name, Vec<&Outage>>::new();
-        let mut told = BTreeSet::new();
+        let mut told = BTreeMap::<_, Vec<&Outage>>::new();
         for outage in &self.outages {
             outage.causes.iter().for_each(|id| telling.entry(id).or_default().push(outage));
-            told.extend(
-                outage.sample.steps.iter().map(|it| (it.clone(), outage.sample.probe.kind)),
-            );
+            for step in &outage.sample.steps {
+                told.entry((step.clone(), outage.sample.probe.kind)).or_default().push(outage);
+            }
         }
         let mut sampled = BTreeMap::<Name, Vec<Probe>>::new();
         for sample in self.samples.iter().filter(|it| it.is_listed && it.origin == Origin::Cause) {
@@ -255,7 +277,30 @@ impl Pages {
                 }
             }
         }
-        let untold = listing.owed.into_iter().filter(|(key, _)| !told.contains(key));
-        self.samples.extend(untold.flat_map(|(_, all)| all).chain(listing.gained));
+        for (key, mut all) in listing.owed {
+            let told = told.get(&key).into_iter().flatten();
+            all.retain(|own| told.clone().all(|it| it.sample.is_mild && !own.is_mild));
+            self.samples.append(&mut all);
+        }
+        self.samples.extend(listing.gained);
+        let denied = listing.denied.into_iter().filter(|(id, _)| telling.contains_key(id));
+        let denied = Vec::from_iter(denied.map(|it| it.1));
+        denied.into_iter().for_each(|it| self.sample_the_unnamed(it, network));
+    }
+
+    /// No verdict need show a loss behind a deny, and a wide root cause has no room for it in its list.
+    fn sample_the_unnamed(&mut self, mut denied: Sample, network: &Network) {
+        let listed = self.samples.iter().filter(|it| it.is_listed);
+        let all = self.outages.iter().map(|it| &it.sample).chain(listed);
+        let alike = all.filter(|it| it.is_as_grave_as(&denied));
+        let named = Vec::from_iter(alike.flat_map(|it| Destination::all_of(&it.fault)));
+        let mut left = Destination::all_of(&denied.fault).into_iter();
+        let witness = &mut denied.fault.witness;
+        let is_named = |own: Destination| named.iter().any(|it| it.covers(&own));
+        witness.addresses.retain(|_| !left.next().is_some_and(is_named));
+        if !witness.addresses.is_empty() {
+            denied.part = part_of(witness, network);
+            self.samples.push(denied);
+        }
     }
 }

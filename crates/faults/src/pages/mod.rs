@@ -112,7 +112,7 @@ pub struct Conditions {
     /// How long a finding must have stood. `None` while alerts are off.
     pub after_ms: Option<u64>,
     /// As they were when this position had been given out. They are needed only while
-    /// [`Paging::needs_blind_spots`].
+    /// [`Pages::needs_blind_spots`], or some switch has a backup's tables.
     pub blind: Option<(Vec<BlindSpot>, Position)>,
     /// At least the unswept steps that only took back changes which were never installed.
     pub retractions: Vec<Position>,

@@ -104,10 +104,8 @@ impl Outage {
         }
     }
 
-    /// A warning doesn't speak for anything graver.
     pub fn is_as_grave_as(&self, other: &Sample) -> bool {
-        (other.is_mild || !self.sample.is_mild)
-            && self.sample.fault.witness.topic() == other.fault.witness.topic()
+        self.sample.is_as_grave_as(other)
     }
 
     /// Even a warning may, until a graver fault has its own alert.
@@ -137,6 +135,7 @@ impl Outage {
         let is_of_its_cause = self.causes.contains(id)
             && (is_fresh
                 || other.origin == Origin::Cause
+                || other.origin == Origin::Denied && other.opened.or_before
                 || own.shows(other) && !self.is_outgrown_by(other));
         // A prefix that several switches withdraw is one outage, and is named after the first.
         let is_lost_alike =
@@ -167,8 +166,11 @@ impl Outage {
         let own = &mut self.sample;
         let known = &mut own.fault.witness.addresses;
         for address in other.fault.witness.addresses {
-            if known.len() < SHOWN_ADDRESSES && !known.contains(&address) {
-                known.push(address);
+            match other.origin {
+                _ if known.contains(&address) => {}
+                Origin::Denied => known.insert(0, address),
+                _ if known.len() < SHOWN_ADDRESSES => known.push(address),
+                _ => {}
             }
         }
         self.joined.retain(|it| !known.contains(it));
@@ -210,13 +212,11 @@ impl Pages {
                 continue;
             }
             let mut all = self.outages.iter().enumerate();
+            let alike = namesakes.iter().copied();
+            let alike = alike.filter(|&it| self.outages[it].is_as_grave_as(&sample));
             let shared = (all.position(|(index, it)| it.speaks_for(&sample, &id, index >= older)))
-                .or(has_label(apart).copied())
-                .or(namesakes
-                    .iter()
-                    .copied()
-                    .filter(|&it| self.outages[it].sample.shows(&sample))
-                    .nth(MOST_APART));
+                .or(alike.clone().find(|&it| self.outages[it].apart == apart))
+                .or(alike.filter(|&it| self.outages[it].sample.shows(&sample)).nth(MOST_APART));
             match shared {
                 Some(index) => self.outages[index].add(sample, id),
                 None if self.outages.len() >= MOST_KEPT => {}

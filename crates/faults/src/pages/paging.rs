@@ -18,7 +18,6 @@ pub struct Paging {
     pub(crate) pending: BTreeSet<String>,
     /// A root cause among those that may only show that an edit has yet to be repeated.
     pub(crate) lacks_an_edit: Option<String>,
-    is_restored: bool,
     /// One for each id that pages, or will if it lasts.
     faults: BTreeMap<Name, TrackedFault>,
     /// By blind switch, the root causes that are only suspected because of it.
@@ -83,7 +82,6 @@ impl Pages {
             alerts: alerts.chain(self.alerts_of_missing_vrfs()).collect(),
             pending: pending.flat_map(|it| it.fault.witness.addresses.clone()).collect(),
             lacks_an_edit: lacking.map(|it| it.fault.cause.clone()),
-            is_restored: self.restore().is_some(),
             faults,
             told: self.outages.iter().flat_map(|it| it.causes.iter().cloned()).collect(),
             swept: self.answered.as_ref().map(|it| (it.base, self.debts.swept())),
@@ -98,11 +96,6 @@ impl Pages {
 }
 
 impl Paging {
-    /// Whether some page waits for a blind switch, or may have to.
-    pub fn needs_blind_spots(&self) -> bool {
-        self.is_restored || !self.suspects.is_empty()
-    }
-
     /// Marks those of an audit's faults that page or are waived. After them it puts those that no
     /// audit lists, such as a prefix that is lost everywhere.
     pub fn complete(

@@ -109,6 +109,8 @@ pub(super) enum Origin {
     Part,
     /// A destination that a root cause which pages has begun to list. It counts if its finding is new.
     Growth,
+    /// Destinations of such a cause that a deny has left owed. If its finding isn't new, that alert names them.
+    Denied,
 }
 
 impl Sample {
@@ -157,7 +159,7 @@ impl Sample {
 
     /// Whether it is a sweep's destinations that an older root cause has gained.
     pub fn is_gained(&self) -> bool {
-        matches!(self.origin, Origin::Part | Origin::Growth)
+        matches!(self.origin, Origin::Part | Origin::Growth | Origin::Denied)
             && self.is_listed
             && self.steps.is_empty()
     }
@@ -170,6 +172,12 @@ impl Sample {
         self.opened.unix_ms <= old_ms
             && !self.is_held()
             && !(self.has_stood && self.is_waived(in_force, network))
+    }
+
+    /// A warning doesn't speak for anything graver.
+    pub fn is_as_grave_as(&self, other: &Sample) -> bool {
+        (other.is_mild || !self.is_mild)
+            && self.fault.witness.topic() == other.fault.witness.topic()
     }
 
     pub fn nature(&self) -> Nature {

@@ -31,6 +31,8 @@ pub(super) struct Blindness {
     current: Option<Spots>,
     /// What holds from this position on.
     next: Option<(Position, Spots)>,
+    /// The last list had no switch with a backup's tables. Any that comes to have them brings a new list.
+    was_resynced: bool,
 }
 
 #[derive(Clone, Default)]
@@ -70,9 +72,10 @@ impl Blindness {
         let led_ms = *self.led_ms.insert(self.led_ms.unwrap_or(*now_ms).min(*now_ms));
         self.is_settled = led_ms + SETTLING_MS <= *now_ms;
         let Some((spots, placed)) = blind.as_ref().map(|it| (Spots::of(&it.0), it.1)) else {
-            (self.current, self.next) = (None, None);
+            (self.was_resynced, self.current, self.next) = (self.is_resynced(), None, None);
             return;
         };
+        self.was_resynced &= spots.restored.is_empty();
         if placed <= stored {
             (self.current, self.next) = (Some(spots), None);
             return;
@@ -86,7 +89,8 @@ impl Blindness {
 
     /// `None` if that isn't known.
     pub fn restored(&self) -> Option<&BTreeSet<Name>> {
-        self.current.as_ref().map(|it| &it.restored)
+        static NONE: BTreeSet<Name> = BTreeSet::new();
+        self.current.as_ref().map(|it| &it.restored).or(self.was_resynced.then_some(&NONE))
     }
 
     pub fn is_resynced(&self) -> bool {
@@ -120,6 +124,12 @@ impl Blindness {
 }
 
 impl Pages {
+    /// Whether some page waits for a blind switch, or it has yet to learn that all have resynced.
+    pub fn needs_blind_spots(&self) -> bool {
+        self.restore().is_some() && !self.blindness.is_resynced()
+            || self.samples.iter().any(|it| !it.awaited.is_empty())
+    }
+
     /// Has the samples looked at again whose switches may have come to be known.
     pub(super) fn follow_blind_spots(&mut self, head: &Head, conditions: &Conditions) {
         let before = self.blindness.restored().cloned();

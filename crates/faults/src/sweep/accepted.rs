@@ -2,7 +2,7 @@
 
 use hopcheck_engine::{Site, SiteCauses};
 use hopcheck_model::{
-    Edit, Fault, Header, Match, Name, Network, Op, Port, Position, Scope, Switch,
+    Edit, Fault, Header, Match, Name, Network, Op, Port, Position, Scope, Switch, SwitchId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,11 @@ pub(super) struct Lapsed {
 }
 
 impl Accepted {
+    /// The switch, if it may be of a shut edge port. Only links were noted.
+    pub fn edge_switch(&self, network: &Network) -> Option<SwitchId> {
+        network.switch_id(self.cause.strip_suffix(NO_LIVE_PORT).filter(|_| self.shut.is_empty())?)
+    }
+
     pub fn holds(&self, fault: &Fault, header: &Header) -> bool {
         self.cause == fault.cause && self.headers.hold(header)
     }
@@ -63,17 +68,16 @@ impl Debts {
 
     pub(super) fn upgrade_acceptances(&mut self, network: &Network) {
         let (provisional, excuses) = (std::mem::take(&mut self.provisional), &mut self.excuses);
-        for Accepted { cause, mut headers, mut shut } in self.accepted.drain(..) {
+        for accepted in self.accepted.drain(..) {
+            let edge_switch = accepted.edge_switch(network);
+            let Accepted { cause, mut headers, mut shut } = accepted;
             // Those held only until their destinations were delivered again.
             let own = provisional
                 .iter()
                 .filter(|it| it.cause == cause && it.headers.matching == headers.matching);
             headers.within = difference(&headers.within, &union(own.map(|it| &it.headers.within)));
             let Some(mut terms) = terms_of(&cause) else { continue };
-            if let Some(switch) =
-                cause.strip_suffix(NO_LIVE_PORT).and_then(|it| network.switch_id(it))
-                && shut.is_empty()
-            {
+            if let Some(switch) = edge_switch {
                 // The shut of an edge port wasn't noted, so it may be any.
                 let Switch { name, ports, .. } = network.switch(switch);
                 shut.extend(

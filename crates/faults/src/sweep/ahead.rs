@@ -25,18 +25,27 @@ pub(crate) fn debts_ahead(
     now_ms: u64,
 ) -> Result<Debts, Error> {
     let _held = ledger.hold_history();
-    let sweep = Sweep::new(ledger, Debts::starting_at(swept), now_ms)?;
-    let steps = steps_of(debtors, ledger, &sweep)?;
-    let (mut switches, mut account) =
-        (switches_before(&steps, ledger, &sweep)?, Account::default());
+    let mut sweep = Sweep::new(ledger, Debts::starting_at(swept), now_ms)?;
+    sweep.retractions.clone_from(retractions);
+    debts_of(debtors, ledger, &sweep)
+}
+
+/// The same for a sweep's steps. The caller holds the history.
+pub(super) fn debts_of(
+    debtors: &BTreeSet<SwitchId>,
+    ledger: &Ledger,
+    sweep: &Sweep,
+) -> Result<Debts, Error> {
+    let steps = steps_of(debtors, ledger, sweep)?;
+    let (mut switches, mut account) = (switches_before(&steps, ledger, sweep)?, Account::default());
     for placed @ Placed { position, step, .. } in &steps {
         let expects = sweep.own_expects(*position, step);
         let moves = switches.apply(step, false);
         let occasion = Occasion {
-            moment: moment_of(placed, &switches.network, now_ms).into(),
+            moment: moment_of(placed, &switches.network, sweep.now_ms).into(),
             step,
             expects: &expects,
-            is_a_retraction: retractions.contains(position),
+            is_a_retraction: sweep.retractions.contains(position),
             said: &Said::nothing(),
             may_have_lost: sweep.verdicts.may_have_lost(*position),
             witness: sweep.verdicts.loss_at(*position),

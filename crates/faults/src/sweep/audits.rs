@@ -4,8 +4,9 @@
 //! |---|---|---|
 //! | All that isn't owed | Plainly | A fault for each root cause |
 //! | Each step's debts | Plainly, and with the stand-in if that shows no loss | A fault of each kind |
-//! | Fragile claims | With the stand-in | A mild fault for each destination that no other names |
-//! | New claims, and the caller's watches | With the stand-in | The faults within them |
+//! | What a deny has ended, and new claims | With the stand-in for what is owed | The faults within them |
+//! | Fragile claims | With the stand-in for those too | A mild fault for each destination that no other names |
+//! | The caller's watches | In both ways | The faults within them |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,8 +21,7 @@ use super::headers::Headers;
 use super::hidden::route_over;
 use super::owed::{Demand, Owed, Part, step_of};
 use super::ranges::{destinations, difference, intersection, union};
-use super::{Found, Origin, lost_by, stand_in};
-use crate::alerts::SHOWN_ADDRESSES;
+use super::{Found, Origin, Watched, lost_by, stand_in};
 use crate::probes::listed_prefixes;
 
 /// A sweep tells so many second outages apart. Their root causes speak for the rest.
@@ -60,7 +60,7 @@ pub(super) struct Findings {
     /// Witnesses that are neither accepted nor in `standing`. They must be explained now, if they
     /// were expected, since their steps will be gone when their waivers end.
     pub waived: Vec<Fault>,
-    pub watched: Vec<Vec<Fault>>,
+    pub watched: Vec<Watched>,
     pub grown: Vec<Fault>,
     pub too_complex: BTreeSet<String>,
     /// The indices of the routes that are owed, and that no packet lacks after all.
@@ -91,7 +91,7 @@ pub(super) fn audit(engine: &mut Engine, agenda: &Agenda) -> Findings {
 
 impl Auditor<'_> {
     fn run(mut self) -> Findings {
-        let Agenda { scope, claims, owed, .. } = *self.agenda;
+        let Agenda { scope, claims, owed, fenced, watches, .. } = *self.agenda;
         let (mut deliveries, mut routes) = (BTreeMap::<_, Vec<usize>>::new(), Vec::new());
         for (index, it) in owed.iter().enumerate().filter(|it| it.1.is_due()) {
             match it.demand {
@@ -106,34 +106,46 @@ impl Auditor<'_> {
         let undelivered = union(&Vec::from_iter(deliveries.values().map(|it| scope_of(it))));
         let rest = difference(scope, &undelivered);
 
-        let mut causes = self.list(&rest).unexcused;
+        let causes = self.list(&rest).unexcused;
         let plain =
             Vec::from_iter(deliveries.values().map(|it| self.list(&scope_of(it)).unexcused));
         // What may never have worked is no part of a debt's outage.
         let owed_headers = deliveries.values().flatten().map(|&it| owed[it].headers());
-        let owed_headers = owed_headers.chain(self.agenda.fenced.iter().cloned());
+        let owed_headers = owed_headers.chain(fenced.iter().cloned());
         let mut wanted = Vec::from_iter(owed_headers.flat_map(|it| it.matches_in(scope)));
-        if !deliveries.is_empty() {
+        if !wanted.is_empty() {
             stand_in::want(self.engine, wanted.clone());
         }
         for (debts, plain) in deliveries.values().zip(plain) {
             let listing = self.list(&scope_of(debts));
             self.report(debts, &plain, listing.unexcused);
         }
-        wanted.extend(Headers::new(Match::ANY, claims.fragile.clone()).matches_in(scope));
-        wanted.extend(claims.fragile_matches.iter().cloned());
-        wanted.sort_unstable();
-        wanted.dedup();
-        if !wanted.is_empty() {
+        let mut causes = Vec::from_iter(causes.into_iter().map(|it| Found::new(it, Origin::Cause)));
+        let mut shown = BTreeSet::new();
+        let denied = intersection(&union(fenced.iter().map(|it| &it.within)), &rest);
+        self.list_hidden(&denied, false, (&mut causes, &mut shown));
+        self.list_growth(&rest, &causes);
+        self.list_gains(&rest);
+        let grave = Vec::from_iter(watches.iter().map(|it| self.list(it).unexcused));
+
+        // What only shows from here on may never have worked, or it would be owed.
+        let mut fragile = Headers::new(Match::ANY, claims.fragile.clone()).matches_in(scope);
+        fragile.extend(claims.fragile_matches.iter().cloned());
+        let parts = fragile.iter().map(|it| destinations(&it.matching, self.engine.network()));
+        let part = union(&Vec::from_iter(parts));
+        if !fragile.is_empty() {
+            wanted.append(&mut fragile);
+            wanted.sort_unstable();
+            wanted.dedup();
             stand_in::want(self.engine, wanted);
         }
-        self.list_fragile(&rest, &mut causes);
-        self.list_growth(&rest, &causes);
-        let found = causes.into_iter().map(|fault| Found::new(fault, Origin::Cause));
-        self.findings.found.extend(found);
-        self.list_gains(&rest);
-        self.findings.watched =
-            Vec::from_iter(self.agenda.watches.iter().map(|it| self.list(it).unexcused));
+        self.list_hidden(&intersection(&part, &rest), true, (&mut causes, &mut shown));
+        self.findings.found.append(&mut causes);
+        for (watch, grave) in watches.iter().zip(grave) {
+            let is_apart = intersection(watch, &part).ranges().is_empty();
+            let all = if is_apart { grave.clone() } else { self.list(watch).unexcused };
+            self.findings.watched.push(Watched { grave, all });
+        }
         self.list_lost_routes(&routes);
         stand_in::remove(self.engine);
         self.findings
@@ -247,35 +259,45 @@ impl Auditor<'_> {
         fault.prefixes = count.filter(|&it| it > all.len() as u64);
     }
 
-    /// What only the stand-in shows may never have worked, or a verdict would have reported it.
-    fn list_fragile(&mut self, rest: &Scope, plain: &mut [Fault]) {
-        let Claims { fragile, fragile_matches, .. } = self.agenda.claims;
-        let relayed =
-            fragile_matches.iter().map(|it| destinations(&it.matching, self.engine.network()));
-        let part = intersection(&union(Vec::from_iter(relayed).iter().chain([fragile])), rest);
-        let mut hidden = self.list(&part).unexcused;
-        add_names(plain, &hidden);
-        hidden.retain(|it| plain.iter().all(|own| own.cause != it.cause));
+    /// Adds what the stand-in shows in a part to the root causes so far. Of new ones it takes only those with a
+    /// destination that isn't `shown` yet, since a prefix that is lost everywhere has one on every switch.
+    fn list_hidden(
+        &mut self,
+        part: &Scope,
+        is_mild: bool,
+        (causes, shown): (&mut Vec<Found>, &mut BTreeSet<(Name, String)>),
+    ) {
+        let mut hidden = self.list(part).unexcused;
         // The fault that is furthest along says most, and switches with no route least.
         let insight =
             |it: &Fault| it.witness.paths.last().map(|it| (it.end != End::NoRoute, it.hops.len()));
         hidden.sort_by_key(|it| std::cmp::Reverse(insight(it)));
-        let mut shown = BTreeSet::new();
+        let known = causes.iter().map(|it| it.fault.cause.clone());
+        let known = BTreeMap::from_iter(known.zip(0..));
         for fault in hidden {
-            let (vrf, known) = (&fault.witness.header.vrf, shown.len());
-            shown.extend(fault.witness.addresses.iter().map(|it| (vrf.clone(), it.clone())));
-            if shown.len() > known {
-                let is_mild = !self.agenda.fenced.iter().any(|it| it.hold(&self.header_of(&fault)));
-                self.findings.found.push(Found { is_mild, ..Found::new(fault, Origin::Cause) });
+            match known.get(&fault.cause) {
+                Some(&index) if is_mild => causes[index].mild = fault.witness.addresses,
+                Some(&index) => {
+                    add_names(&mut causes[index].fault, &fault);
+                    causes[index].denied = Some(fault);
+                }
+                None => {
+                    let (vrf, count) = (&fault.witness.header.vrf, shown.len());
+                    let named = fault.witness.addresses.iter();
+                    shown.extend(named.map(|it| (vrf.clone(), it.clone())));
+                    if shown.len() > count {
+                        let denied = (!is_mild).then(|| fault.clone());
+                        causes.push(Found { is_mild, denied, ..Found::new(fault, Origin::Cause) });
+                    }
+                }
             }
         }
     }
 
     /// A cause's list that is cut short doesn't show what it has gained, so the steps' own are audited.
-    fn list_growth(&mut self, rest: &Scope, causes: &[Fault]) {
-        let wide = BTreeSet::from_iter(
-            causes.iter().filter(|it| it.prefixes.is_some()).map(|it| &it.cause),
-        );
+    fn list_growth(&mut self, rest: &Scope, causes: &[Found]) {
+        let wide = causes.iter().map(|it| &it.fault).filter(|it| it.prefixes.is_some());
+        let wide = BTreeSet::from_iter(wide.map(|it| &it.cause));
         if wide.is_empty() {
             return;
         }
@@ -328,21 +350,13 @@ impl Auditor<'_> {
     }
 }
 
-/// Whether an alert would show another of its destinations.
-fn has_room(fault: &Fault) -> bool {
-    fault.witness.addresses.len() < SHOWN_ADDRESSES
-}
-
-/// Gives the faults the destinations of `others` with their root causes.
-fn add_names(faults: &mut [Fault], others: &[Fault]) {
-    let others = BTreeMap::from_iter(others.iter().map(|it| (&it.cause, it)));
-    for Fault { witness, cause, prefixes, .. } in faults.iter_mut().filter(|it| has_room(it)) {
-        let Some(other) = others.get(cause) else { continue };
-        let (named, mut new) = (&mut witness.addresses, other.witness.addresses.clone());
-        new.retain(|it| !named.contains(it));
-        named.append(&mut new);
-        *prefixes = other.prefixes.max(*prefixes).filter(|&it| it > named.len() as u64);
-    }
+/// Gives a fault the destinations of another with its root cause.
+fn add_names(own: &mut Fault, other: &Fault) {
+    let mut new = other.witness.addresses.clone();
+    new.retain(|it| !own.witness.addresses.contains(it));
+    let count = other.prefix_count().max(own.prefix_count() + new.len() as u64);
+    own.witness.addresses.append(&mut new);
+    own.prefixes = Some(count).filter(|&it| it > own.witness.addresses.len() as u64);
 }
 
 pub(super) fn lacks_a_route(fault: &Fault) -> bool {

@@ -28,6 +28,8 @@ pub struct Debts {
     pub(super) owed: Vec<Owed>,
     /// The last sweep asked the engine what was lost. One of 0.7.0 left out what filters and rewrites lose.
     pub(crate) is_exact: bool,
+    /// It owes what expected shuts have ended. Up to 0.8.0 they retired that.
+    pub(super) has_shuts: bool,
     /// What is or has been owed, and may have been paid only by a change that isn't installed.
     #[serde(with = "as_prefixes")]
     pub(crate) repaid: Scope,

@@ -18,6 +18,7 @@
 //! | `deliveries` | what of that was delivered, by the engine's word |
 //! | `owing`, `leaks` | what that leaves owed, and what retires or pays it |
 //! | `ahead` | what is owed before a sweep has said so |
+//! | `earlier_shuts` | what is owed behind the ports that were shut under an earlier release |
 //! | `expected` | the order of work for what was expected |
 //! | `expected`, `older`, `writes` | which faults each step expected, less older ones, and until when |
 //! | `lapses` | which are expected again after a mistake has overlapped them |
@@ -33,6 +34,7 @@ mod audits;
 mod claims;
 mod debts;
 mod deliveries;
+mod earlier_shuts;
 mod excuses;
 mod expected;
 mod headers;
@@ -167,7 +169,7 @@ pub struct Swept {
     /// Every root cause that stands unexcused, even if another speaks for it in `found`.
     pub standing: Vec<Fault>,
     /// Those in each of the watches.
-    pub watched: Vec<Vec<Fault>>,
+    pub watched: Vec<Watched>,
     /// Those of the lookbacks that found a fault.
     pub broken: Vec<Lookback>,
     /// The destinations that may have faults which aren't listed.
@@ -192,6 +194,18 @@ pub struct Found {
     pub is_mild: bool,
     /// No plain audit lists it, so its cause only says who lost it.
     pub is_lost_everywhere: bool,
+    /// The same root cause, among the destinations that a deny has left owed.
+    pub denied: Option<Fault>,
+    /// Further destinations of a root cause that isn't mild, which would be by themselves.
+    pub mild: Vec<String>,
+}
+
+/// The faults in one of the watches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watched {
+    /// Without what may never have been delivered.
+    pub grave: Vec<Fault>,
+    pub all: Vec<Fault>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -224,6 +238,7 @@ impl Sweep {
             debts = Debts::default();
         }
         let oldest = ledger.oldest();
+        debts.upgrade_shuts(ledger, network, now_ms)?;
         debts.upgrade_acceptances(network);
         let has_lost_a_lapse = debts.excuses.forget_before(oldest);
         let has_gap = debts.swept < oldest;
@@ -425,20 +440,45 @@ impl Swept {
             whole.debts.merge(debts);
             whole.found.extend(found);
             whole.standing.extend(standing);
-            whole.watched.iter_mut().zip(watched).for_each(|(all, own)| all.extend(own));
+            for (known, Watched { grave, all }) in whole.watched.iter_mut().zip(watched) {
+                known.grave.extend(grave);
+                known.all.extend(all);
+            }
             whole.broken.extend(broken);
             whole.too_complex.extend(too_complex);
         }
         whole.found = Found::merge(whole.found);
         whole.standing = Fault::merge(whole.standing);
-        whole.watched = whole.watched.into_iter().map(Fault::merge).collect();
+        for faults in whole.watched.iter_mut().flat_map(|it| [&mut it.grave, &mut it.all]) {
+            *faults = Fault::merge(std::mem::take(faults));
+        }
         Ok(whole)
     }
 }
 
 impl Found {
     fn new(fault: Fault, origin: Origin) -> Self {
-        Self { fault, origin, is_mild: false, is_lost_everywhere: false }
+        let (is_mild, is_lost_everywhere, denied, mild) = Default::default();
+        Self { fault, origin, is_mild, is_lost_everywhere, denied, mild }
+    }
+
+    /// With the same from a later shard.
+    fn join(mut self, mut later: Found) -> Found {
+        if self.is_mild != later.is_mild {
+            let (mut grave, mild) = if self.is_mild { (later, self) } else { (self, later) };
+            grave.mild.extend(mild.fault.witness.addresses);
+            return grave;
+        }
+        later.fault.cause.clone_from(&self.fault.cause);
+        self.fault = Fault::merge_some([self.fault, later.fault]).remove(0);
+        self.denied = Fault::merge(self.denied.into_iter().chain(later.denied)).pop();
+        self.mild.append(&mut later.mild);
+        if let (Origin::Gained(_, own), Origin::Gained(_, other)) =
+            (&mut self.origin, &later.origin)
+        {
+            *own = ranges::union([&*own, other]);
+        }
+        self
     }
 
     /// Leaves one for each root cause, for each step's debts of a kind, and for each gain's cause.
@@ -454,15 +494,7 @@ impl Found {
             };
             let key = (origin, kind, intent.cloned());
             if let Some(known) = merged.remove(&key) {
-                found.fault.cause.clone_from(&known.fault.cause);
-                found.fault = Fault::merge_some([known.fault, found.fault]).remove(0);
-                found.is_lost_everywhere = known.is_lost_everywhere;
-                found.is_mild &= known.is_mild;
-                if let (Origin::Gained(_, own), Origin::Gained(_, other)) =
-                    (&mut found.origin, &known.origin)
-                {
-                    *own = ranges::union([&*own, other]);
-                }
+                found = known.join(found);
             }
             merged.insert(key, found);
         }

@@ -319,7 +319,7 @@ impl Switches {
             )
         };
         let before = Vec::from_iter(all.into_iter().map(look));
-        let mut ways = self.edge_routes(step, is_expecting);
+        let mut ways = self.edge_routes(step);
         edit(&mut self.network, step);
         for (switch, op) in step.ops() {
             if op.route().is_none_or(|(vrf, dst)| self.scope.touches(vrf, dst)) {
@@ -353,14 +353,10 @@ impl Switches {
         moves
     }
 
-    /// The routes that lead out of each edge port that a step with an `expect` shuts.
-    fn edge_routes(
-        &self,
-        step: &Step,
-        is_expecting: bool,
-    ) -> BTreeMap<(SwitchId, Name), Vec<KeyRange>> {
+    /// The routes that lead out of each edge port that a step shuts.
+    fn edge_routes(&self, step: &Step) -> BTreeMap<(SwitchId, Name), Vec<KeyRange>> {
         let mut all = BTreeMap::<_, Vec<_>>::new();
-        for (switch, op) in step.ops().filter(|_| is_expecting) {
+        for (switch, op) in step.ops() {
             if let Op::SetPort { port, up: false } = op
                 && self.is_edge(switch, port)
             {

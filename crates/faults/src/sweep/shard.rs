@@ -47,7 +47,7 @@ pub(super) async fn sweep(
     let scope = intersection(&own, &union(&Vec::from_iter(network.vrfs().map(in_vrf))));
     let mut claims = ClaimsReader::new(network.clone(), scope.clone());
     source.read(&mut claims).await?;
-    let mut claims = claims.finish();
+    let claims = claims.finish();
 
     let now = (&claims, &**network);
     let mut past = Past::read(sweep, source, &window, <_>::default(), now).await?;
@@ -87,7 +87,6 @@ pub(super) async fn sweep(
     });
     let fenced = behind_denies.iter().filter(|it| it.is_due() || it.ending == Ending::Waived);
     let fenced = Vec::from_iter(fenced.map(Owed::headers));
-    claims.fragile_matches.extend(fenced.iter().flat_map(|it| it.matches_in(&scope)));
 
     let unpaid = Vec::from_iter(owed.iter().filter(|it| it.is_due()).map(Owed::scope));
     let wanted =
@@ -121,6 +120,7 @@ pub(super) async fn sweep(
         vrfs: vrfs.collect(),
         owed,
         is_exact: true,
+        has_shuts: true,
         repaid,
         given_up,
         unseen: past.unseen,

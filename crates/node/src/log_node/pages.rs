@@ -231,7 +231,7 @@ impl<'a> Driver<'a> {
         }
         // The blind spots must be as new as the verdicts that are sampled.
         let head = ledger.head();
-        let conditions = conditions(serving).await?;
+        let conditions = conditions(serving, &self.pages).await?;
         if is_sweepable(&head) {
             self.look(serving, (&head, &conditions), swept).await?;
         }
@@ -310,7 +310,7 @@ impl<'a> Driver<'a> {
         // They are taken first, so that the sweep has all that they have seen.
         self.waiting.append(&mut desk.pager.waiting.lock());
         self.waiting.retain(|it| !it.is_closed());
-        let (head, conditions) = (ledger.head(), conditions(serving).await?);
+        let (head, conditions) = (ledger.head(), conditions(serving, &self.pages).await?);
         let mut pages = self.pages.lock();
         if !pages.needs_a_sweep(&head, &conditions) {
             self.waiting.drain(..).for_each(|it| _ = it.send(()));
@@ -365,15 +365,16 @@ async fn sweep(serving: &Background<'_>, errand: Errand) -> Answer {
     answer
 }
 
-async fn conditions(serving: &Background<'_>) -> Result<Conditions, Stop> {
+async fn conditions(serving: &Background<'_>, pages: &Mutex<Pages>) -> Result<Conditions, Stop> {
     let settings = settings(&serving.node.ledger);
     let after_ms = (!settings.urls().is_empty()).then_some(settings.after_ms);
     // Listing the blind switches takes the leader's time.
-    let lists = serving.leadership.desk.pager.latest().is_some_and(|it| it.needs_blind_spots());
+    let lists = pages.lock().needs_blind_spots();
     let conditions = serving.leadership.call(move |leader| Conditions {
         waivers: leader.waivers().iter().filter(|it| !it.is_for_unmodelled).cloned().collect(),
         after_ms,
-        blind: lists.then(|| (leader.blind_statuses(), leader.last_placed())),
+        blind: (lists || leader.awaits_resyncs())
+            .then(|| (leader.blind_statuses(), leader.last_placed())),
         retractions: leader.retractions(),
         now_ms: leader.now_us() / 1000,
     });

@@ -5,7 +5,7 @@ use hopcheck_model::{Match, Moment, Name, Network, Port, Position, Scope};
 use crate::sweep::Debts;
 use crate::sweep::claims::Claims;
 use crate::sweep::owed::{Demand, Ending, Names, Owed, Part};
-use crate::sweep::ranges::{intersection, prefixes};
+use crate::sweep::ranges::{difference, intersection, prefixes};
 
 /// 0.8.0 gave a retirement this length if its switch denied the address.
 const WHILE_DENIED: u8 = 255;
@@ -39,6 +39,13 @@ pub(super) fn all_owed(debts: &Debts, (claims, network): (&Claims, &Network)) ->
             except: it.except.clone(),
             ..new(None, it.matching, Ending::Denied, &it.within)
         });
+    }
+    // What is translated or tunnelled to a prefix behind a shut port went with it.
+    for owed in debts.owed.iter().filter(|it| !it.shut.is_empty() && !debts.has_shuts) {
+        let own = owed.scope();
+        let sources = difference(&claims.with_sources(&own, network), &own);
+        let sources = new(None, Match::ANY, Ending::Lost, &intersection(&sources, &claims.fragile));
+        all.push(Owed { shut: owed.shut.clone(), retired_by: owed.retired_by.clone(), ..sources });
     }
     for mut owed in debts.owed.iter().cloned() {
         let holds =

@@ -273,6 +273,25 @@ fn a_route_of_the_backup_into_a_dead_end_pages_only_once_it_is_confirmed() {
 }
 
 #[test]
+fn blind_switches_are_listed_only_until_the_resyncs_and_again_for_a_switch_that_is_added_back() {
+    let scene = &mut restore(after(&[]), &after(&[]));
+    assert!(scene.leader.pages.needs_blind_spots());
+    let late = scene.leader.blind.iter().find(|it| it.switch == "spine1").cloned();
+    assert_eq!(finish(scene, &after(&[])), 0);
+    for (event, firing) in [(Break, 1), (Mend, 0)] {
+        apply(scene, event, NEW);
+        for _ in 0..4 {
+            scene.round();
+            assert!(!scene.leader.pages.needs_blind_spots());
+        }
+        assert_eq!(faults(scene).len(), firing);
+    }
+    scene.leader.blind.extend(late);
+    assert_eq!(play(scene, &[Break]), 0);
+    assert_eq!(finish(scene, &after(&[Break])), 1);
+}
+
+#[test]
 fn a_resync_that_mends_one_fault_of_the_backups_tables_pages_no_other() {
     let real = after(&[]);
     let mut order = SWITCHES;

@@ -297,14 +297,9 @@ fn check(seed: u64, mix: Mix) -> Result<[usize; 2], String> {
 }
 
 fn check_all(mix: Mix) {
-    check_all_but(mix, &[]);
-}
-
-/// Each seed that is left out has an expected failure of its own.
-fn check_all_but(mix: Mix, known: &[u64]) {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let seeds = number("HOPCHECK_FIRST_SEED", 0)..number("HOPCHECK_SEEDS", 90);
-    let results = Vec::from_iter(seeds.filter(|it| !known.contains(it)).map(|it| check(it, mix)));
+    let results = Vec::from_iter(seeds.map(|it| check(it, mix)));
     let wrong = Vec::from_iter(results.iter().filter_map(|it| it.clone().err()));
     assert!(wrong.is_empty(), "{} histories are wrong:\n{}", wrong.len(), wrong.join("\n"));
     let [due, meant] = [0, 1].map(|at| results.iter().flatten().map(|it| it[at]).sum::<usize>());
@@ -338,7 +333,7 @@ fn so_it_is_with_a_leak() {
 
 #[test]
 fn so_it_is_with_hundreds_of_denied_sources() {
-    check_all_but(BLOCKLISTED, &[0]);
+    check_all(BLOCKLISTED);
 }
 
 #[test]
@@ -467,8 +462,7 @@ fn known_issue_a_translated_address_should_be_silent_after_a_mistake_past_the_bu
 }
 
 #[test]
-#[should_panic = "a needless page, of {Mild: 203.0.113.7/32}"]
-fn known_issue_a_port_that_never_worked_should_only_warn_beside_an_outage() {
+fn a_port_that_never_worked_only_warns_beside_an_outage() {
     check(14563, FIREWALLED).unwrap();
 }
 
@@ -482,10 +476,4 @@ fn known_issue_an_expected_inconsistency_should_be_silent_after_mistakes() {
 #[should_panic = "the black_hole of 10.1.2.0:80 is silent"]
 fn known_issue_a_loss_that_moves_into_an_expected_fault_should_page_past_the_budget() {
     check(263, STARVED).unwrap();
-}
-
-#[test]
-#[should_panic = "the black_hole of 203.0.113.7:0 is silent"]
-fn known_issue_a_translated_address_that_only_warns_should_be_critical_in_a_later_outage() {
-    check(0, BLOCKLISTED).unwrap();
 }

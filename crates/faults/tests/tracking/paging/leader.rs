@@ -316,10 +316,12 @@ impl Leader {
 
     fn conditions(&self, waivers: &[Waiver], now_ms: u64) -> Conditions {
         let after_ms = (!self.is_off).then_some(self.after_ms);
+        let lists = self.pages.needs_blind_spots()
+            || self.blind.iter().any(|it| it.cause == BlindCause::Restored);
         Conditions {
             waivers: waivers.to_vec(),
             after_ms,
-            blind: Some((self.blind.clone(), self.blind_at)),
+            blind: lists.then(|| (self.blind.clone(), self.blind_at)),
             retractions: self.uninstalled.retractions.clone(),
             now_ms,
         }

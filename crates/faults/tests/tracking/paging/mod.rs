@@ -32,6 +32,7 @@ mod relays;
 mod restores;
 mod resyncs;
 mod retirements;
+mod severities;
 mod sight;
 mod stops;
 mod stories;

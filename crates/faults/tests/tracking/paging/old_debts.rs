@@ -1,12 +1,12 @@
 //! What 0.8.0 and 0.7.0 owed goes on paging, or waiting, as it would have.
 
 use hopcheck_faults::sweep::{Debts, Sweep};
-use hopcheck_model::{Match, Prefix, VrfId};
+use hopcheck_model::{Kind, Match, Prefix, VrfId};
 use serde_json::{Value, json};
 
-use super::fabric::{Fabric, LEAVES, RACKS, SPINES, via};
+use super::fabric::{Fabric, LEAVES, RACKS, SPINES, VIP, expect, via};
 use super::overlaps::{filter, unfilter};
-use super::world::{World, port, unroute};
+use super::world::{World, port, route, unroute};
 
 struct Upgraded {
     world: World,
@@ -23,12 +23,16 @@ impl Upgraded {
 
     /// Whether a sweep finds the first rack worth a critical page.
     fn pages(&mut self) -> bool {
+        self.pages_for(RACKS[0])
+    }
+
+    fn pages_for(&mut self, dst: &str) -> bool {
         let ledger = self.world.ledger();
         let sweep = Sweep::new(&ledger, self.debts.clone(), 1).unwrap();
         let swept = sweep.run_on(&ledger, &[]).unwrap();
         self.debts = serde_json::from_str(&serde_json::to_string(&swept.debts).unwrap()).unwrap();
         let mut critical = swept.found.iter().filter(|it| !it.is_mild);
-        critical.any(|it| it.fault.witness.addresses.iter().any(|own| own == RACKS[0]))
+        critical.any(|it| it.fault.witness.addresses.iter().any(|own| own == dst))
     }
 }
 
@@ -132,5 +136,63 @@ fn one_that_its_own_filter_discards_is_owed_once_it_is_withdrawn() {
         own.pages();
         withdraw(&mut own.world);
         assert_eq!(own.pages(), !is_exact);
+    }
+}
+
+fn shut(world: &mut World, ports: &[&str], is_expected: bool) {
+    let ops = ports.iter().flat_map(|it| port(it, false)).collect();
+    world.submit_with("leaf1", ops, is_expected.then(|| expect(Kind::BlackHole, "0.0.0.0/0")));
+}
+
+/// Those releases owed nothing for it, and kept nothing once its routes had gone.
+#[test]
+fn what_was_behind_an_expected_shut_of_a_host_port_is_due_once_that_is_back() {
+    let other = "10.1.9.0/24";
+    let mut world = Fabric::new().with_vip().with("leaf1", via(other, &["h2"])).scene().world;
+    shut(&mut world, &["h1", "h2"], true);
+    withdraw(&mut world);
+    LEAVES.iter().chain(&SPINES).for_each(|it| _ = world.submit(it, vec![unroute(other)]));
+    let mut own = Upgraded::new(world, json!({}), true);
+    assert!(!own.pages() && !own.pages_for(VIP));
+    own.world.submit("leaf1", port("h1", true));
+    assert!(own.pages() && own.pages_for(VIP) && !own.pages_for(other));
+    announce(&mut own.world);
+    assert!(!own.pages() && !own.pages_for(VIP));
+}
+
+#[test]
+fn unless_it_was_withdrawn_with_an_expect_or_its_port_was_back_before_the_upgrade() {
+    for is_withdrawn in [true, false] {
+        let mut world = Fabric::new().scene().world;
+        shut(&mut world, &["h1"], true);
+        let meant = is_withdrawn.then(|| expect(Kind::BlackHole, RACKS[0]));
+        world.submit_with("leaf1", vec![unroute(RACKS[0])], meant);
+        withdraw(&mut world);
+        if !is_withdrawn {
+            world.submit("leaf1", port("h1", true));
+            shut(&mut world, &["h1"], true);
+        }
+        let mut own = Upgraded::new(world, json!({}), true);
+        own.pages();
+        own.world.submit("leaf1", port("h1", true));
+        assert!(!own.pages(), "{is_withdrawn}");
+    }
+}
+
+/// The shut is in the base, as if the history had dropped it.
+#[test]
+fn its_acceptance_tells_of_it_too_while_its_route_stands() {
+    let within = [(VrfId(0), RACKS[0].parse::<Prefix>().unwrap())];
+    let headers = json!({"matching": Match::ANY, "within": within});
+    let accepted = json!({"accepted": [{"cause": "leaf1 has no live port", "headers": headers}]});
+    for (stored, is_owed) in [(accepted, true), (json!({}), false)] {
+        let world = Fabric::new().and("leaf1", port("h1", false).remove(0)).scene().world;
+        let mut own = Upgraded::new(world, stored, true);
+        own.pages();
+        own.world.submit("leaf1", vec![route(RACKS[0], "discard".into())]);
+        withdraw(&mut own.world);
+        assert!(!own.pages());
+        own.world.submit("leaf1", port("h1", true));
+        assert_eq!(own.pages(), is_owed);
     }
 }
