@@ -1,7 +1,7 @@
 //! What 0.8.0 and 0.7.0 owed goes on paging, or waiting, as it would have.
 
 use hopcheck_faults::sweep::{Debts, Sweep};
-use hopcheck_model::{Kind, Match, Prefix, VrfId};
+use hopcheck_model::{Header, Kind, Match, Prefix, VrfId};
 use serde_json::{Value, json};
 
 use super::fabric::{Fabric, LEAVES, RACKS, SPINES, VIP, expect, via};
@@ -23,16 +23,17 @@ impl Upgraded {
 
     /// Whether a sweep finds the first rack worth a critical page.
     fn pages(&mut self) -> bool {
-        self.pages_for(RACKS[0])
-    }
-
-    fn pages_for(&mut self, dst: &str) -> bool {
         let ledger = self.world.ledger();
         let sweep = Sweep::new(&ledger, self.debts.clone(), 1).unwrap();
         let swept = sweep.run_on(&ledger, &[]).unwrap();
         self.debts = serde_json::from_str(&serde_json::to_string(&swept.debts).unwrap()).unwrap();
         let mut critical = swept.found.iter().filter(|it| !it.is_mild);
-        critical.any(|it| it.fault.witness.addresses.iter().any(|own| own == dst))
+        critical.any(|it| it.fault.witness.addresses.iter().any(|own| own == RACKS[0]))
+    }
+
+    fn owes(&self, dst: &str) -> bool {
+        let dst: Prefix = dst.parse().unwrap();
+        self.debts.owed_since(&Header::to(VrfId(0), dst.family(), dst.bits())).is_some()
     }
 }
 
@@ -153,11 +154,11 @@ fn what_was_behind_an_expected_shut_of_a_host_port_is_due_once_that_is_back() {
     withdraw(&mut world);
     LEAVES.iter().chain(&SPINES).for_each(|it| _ = world.submit(it, vec![unroute(other)]));
     let mut own = Upgraded::new(world, json!({}), true);
-    assert!(!own.pages() && !own.pages_for(VIP));
+    assert!(!own.pages() && !own.owes(VIP));
     own.world.submit("leaf1", port("h1", true));
-    assert!(own.pages() && own.pages_for(VIP) && !own.pages_for(other));
+    assert!(own.pages() && own.owes(VIP) && !own.owes(other));
     announce(&mut own.world);
-    assert!(!own.pages() && !own.pages_for(VIP));
+    assert!(!own.pages() && !own.owes(VIP));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use hopcheck_model::{Kind, Step};
 use serde_json::{Value, json};
 
 use super::cases::Scene;
-use super::fabric::{Fabric, LEAVES, Play, RACKS, SPINES, VIP, expect, up};
+use super::fabric::{Fabric, LEAVES, Play, RACKS, SPINES, VIP, expect, up, via};
 use super::overlaps::{filter, unfilter};
 use super::world::{change, port, route, unroute};
 
@@ -19,14 +19,13 @@ fn severities(play: &mut Play) -> Vec<String> {
 
 #[test]
 fn a_warning_does_not_speak_for_a_debt_that_falls_due_again() {
-    let translate = || [route(VIP, json!({"set": {"dst": "10.1.1.5"}}))];
-    Fabric::new().with_vip().play(|play| {
-        play.change("leaf1", port("h1", false));
+    Fabric::new().with_border().with_vip().play(|play| {
+        play.change("leaf2", [route(VIP, json!({"set": {"dst": "10.1.9.9"}}))]);
         play.assert_pages(VIP);
         play.mean("spine1", [route(VIP, "deny".into())], expect(Kind::BlackHole, VIP));
-        assert_eq!(play.pages_for(VIP), [""; 0]);
-        play.change("spine1", translate());
-        play.assert_pages(VIP);
+        assert_eq!(severities(play), ["warning"]);
+        play.change("spine1", [via(VIP, &["d2"])]);
+        assert_eq!(severities(play), ["critical"]);
     });
 }
 
