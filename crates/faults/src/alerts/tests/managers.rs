@@ -108,6 +108,7 @@ fn alerts_that_fire_across_an_upgrade_keep_their_labels_and_get_their_ends() {
     let outbox = &mut of_0_8_0(&posted, &ended);
     assert_eq!(manager.hear(outbox), ["a", "b", "c"]);
     let labels = Vec::from_iter(manager.firing.keys().cloned());
+    outbox.name_cluster("east");
     page(outbox, &own);
     outbox.repeat(0);
     assert_eq!(manager.hear(outbox), ["a", "b", "c"]);
@@ -134,7 +135,7 @@ fn two_clusters_share_no_alert() {
 
 #[test]
 fn an_end_is_still_owed_when_its_root_cause_fires_again() {
-    for later in [&["warning"][..], &["warning", "critical"], &["critical", "warning"]] {
+    for later in [&["warning"][..], &["warning", "critical"], &["warning", "critical", "warning"]] {
         let (mut manager, outbox) =
             (Manager { wont_list: true, ..Manager::default() }, &mut outbox());
         page(outbox, &[critical("a")]);

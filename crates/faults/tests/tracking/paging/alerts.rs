@@ -176,6 +176,7 @@ impl Run {
         );
         println!("  {place}, {} ms: {shown:?}", self.now_ms);
         for alert in &alerts {
+            assert_ne!(named(alert).count(), 0, "{place}: {alert} names nothing");
             for prefix in named(alert) {
                 let kind = kind_of(alert);
                 let mut own = headers().filter(|it| prefix.covers(dst_of(it)));
@@ -188,10 +189,10 @@ impl Run {
         }
         if is_all_old {
             for &(header, kind) in &paging {
-                let is_named = alerts.iter().filter(|it| kind_of(it) == kind).any(|alert| {
-                    named(alert).count() == MOST_SHOWN
-                        || named(alert).any(|it| it.covers(dst_of(&header)))
-                });
+                let is_named = alerts
+                    .iter()
+                    .filter(|it| kind_of(it) == kind)
+                    .any(|alert| named(alert).any(|it| it.covers(dst_of(&header))));
                 let story = &self.stories.all[&header];
                 assert!(is_named, "{place}: no alert names {}: {story:?}", dst_of(&header));
             }

@@ -361,6 +361,25 @@ fn nor_does_it_end_the_alert_of_a_second_outage() {
 }
 
 #[test]
+fn a_fault_or_a_broken_agreement_among_too_many_forms_is_never_called_sound() {
+    let [_, mut scene] = Scene::of_both_sizes();
+    count_without_end(&mut scene);
+    let late = json!({"dst": HOSTS[0], "sport": 40, "dport": 50, "proto": 60});
+    scene.world.declare(&json!({"id": "alike", "must": "agree", "match": late}));
+    let discard =
+        json!({"op": "set_filter", "id": "f", "priority": 1, "match": late, "action": "discard"});
+    scene.world.submit("tor1", vec![discard]);
+    scene.settle();
+    let paging = scene.leader.pages.paging(&scene.world.ledger().head());
+    assert!(scene.leader.is_unchecked);
+    assert!(
+        paging.too_complex.iter().any(|it| it.starts_with(HOSTS[0])),
+        "{:?}",
+        paging.too_complex
+    );
+}
+
+#[test]
 fn a_loss_that_only_translated_sources_meet_pages_and_is_tracked() {
     let translate = route(HOSTS[0], json!({"set": {"src": "192.0.2.1"}, "ports": ["up1"]}));
     let discard = json!({"op": "set_filter", "id": "f", "priority": 1, "action": "discard",

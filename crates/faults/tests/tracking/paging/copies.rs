@@ -273,6 +273,19 @@ fn a_route_of_the_backup_into_a_dead_end_pages_only_once_it_is_confirmed() {
 }
 
 #[test]
+fn a_fault_of_the_backup_waits_for_the_resyncs_although_alerts_were_off_then() {
+    for is_real in [false, true] {
+        let (mut backup, real) = (after(&[]), after(&[Break][..is_real.into()]));
+        backup.leader.is_off = true;
+        play(&mut backup, &[Break]);
+        let scene = &mut begin(backup, &after(&[]));
+        scene.leader.is_off = false;
+        assert_eq!(play(scene, &[]), 0);
+        assert_eq!(finish(scene, &real), usize::from(is_real));
+    }
+}
+
+#[test]
 fn blind_switches_are_listed_only_until_the_resyncs_and_again_for_a_switch_that_is_added_back() {
     let scene = &mut restore(after(&[]), &after(&[]));
     assert!(scene.leader.pages.needs_blind_spots());

@@ -75,7 +75,10 @@ fn so_does_a_translation_unless_it_was_retired() {
                 play.mean("leaf2", [unroute(VIP)], expect(Kind::BlackHole, VIP));
             }
             play.withdraw_everywhere(VIP);
-            assert_eq!(play.pages_for(VIP).is_empty(), is_meant);
+            match is_meant {
+                true => play.assert_silent(),
+                false => play.assert_pages(VIP),
+            }
             play.change("leaf2", [unfilter("fence")]);
             assert_eq!(play.pages_for(VIP).is_empty(), is_meant);
             play.mend();
@@ -168,9 +171,12 @@ fn a_route_that_denies_retires_an_address_only_with_an_expect() {
         [false, true].into_iter().flat_map(|it| [(VIP, "leaf2", it), (RACKS[0], "leaf1", it)])
     {
         let fabric = if dst == VIP { Fabric::new().with_vip() } else { Fabric::new() };
-        for has_an_outage in [false, true] {
+        for (has_an_outage, is_fenced) in [(false, false), (true, false), (true, dst != VIP)] {
             fabric.play(|play| {
                 play.change("leaf1", port("h1", !has_an_outage));
+                if is_fenced {
+                    play.change("leaf1", [port("h1", true), vec![fence(dst)]].concat());
+                }
                 let deny = [route(dst, "deny".into())];
                 match is_meant {
                     true => play.mean(home, deny, expect(Kind::BlackHole, dst)),
@@ -209,6 +215,7 @@ fn no_other_deny_stands_in_for_a_fence_that_is_lifted() {
         Fabric::new().and("leaf1", ours).and("leaf1", other).play(|play| {
             play.change("leaf1", [fence(RACKS[0])]);
             play.withdraw_everywhere(RACKS[0]);
+            play.assert_pages(RACKS[0]);
             play.change("leaf1", [unfilter("fence")]);
             play.assert_pages(RACKS[0]);
         });

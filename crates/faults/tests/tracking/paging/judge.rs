@@ -392,6 +392,11 @@ fn a_rewritten_address_pages_beside_a_firewalled_rack() {
 }
 
 #[test]
+fn a_translated_address_that_only_warns_is_critical_once_it_is_owed_again() {
+    check(0, BLOCKLISTED).unwrap();
+}
+
+#[test]
 fn a_port_that_was_retired_is_no_part_of_a_later_outage() {
     check(13073, LEAKY).unwrap();
 }

@@ -1,12 +1,12 @@
 //! An alert is critical just for destinations that had worked, whatever else shares their root cause.
 
-use hopcheck_model::{Kind, Step};
+use hopcheck_model::Step;
 use serde_json::{Value, json};
 
 use super::cases::Scene;
-use super::fabric::{Fabric, LEAVES, Play, RACKS, SPINES, VIP, expect, up, via};
+use super::fabric::{Fabric, LEAVES, Play, RACKS, SPINES, VIP, up};
 use super::overlaps::{filter, unfilter};
-use super::world::{change, port, route, unroute};
+use super::world::{change, port, unroute};
 
 fn discard(dst: &str, dport: u16) -> Value {
     filter(dst, json!({"dst": dst, "dport": dport}), "discard".into())
@@ -15,18 +15,6 @@ fn discard(dst: &str, dport: u16) -> Value {
 fn severities(play: &mut Play) -> Vec<String> {
     play.scene.settle();
     play.scene.leader.paged("severity").into_iter().map(String::from).collect()
-}
-
-#[test]
-fn a_warning_does_not_speak_for_a_debt_that_falls_due_again() {
-    Fabric::new().with_border().with_vip().play(|play| {
-        play.change("leaf2", [route(VIP, json!({"set": {"dst": "10.1.9.9"}}))]);
-        play.assert_pages(VIP);
-        play.mean("spine1", [route(VIP, "deny".into())], expect(Kind::BlackHole, VIP));
-        assert_eq!(severities(play), ["warning"]);
-        play.change("spine1", [via(VIP, &["d2"])]);
-        assert_eq!(severities(play), ["critical"]);
-    });
 }
 
 #[test]
