@@ -77,6 +77,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [alerts-follow-destinations](alerts-follow-destinations.md), [alert-delivery](alert-delivery.md): what one alert is, and how it is posted.
 - [what-an-expect-excuses](what-an-expect-excuses.md), [a-header-is-owed-until-it-is-delivered](a-header-is-owed-until-it-is-delivered.md): a sweep's two inputs, by the engine's word. They replace what the entries above say of acceptances and debts.
 - [restores-inherit-no-silence](restores-inherit-no-silence.md), which replaces [debts-through-a-restore](debts-through-a-restore.md), and [a-serial-for-each-alert](a-serial-for-each-alert.md).
+- [severity-for-each-destination](severity-for-each-destination.md): warnings beside outages, losses behind denies, and shuts from before the upgrade.
 - [starved-sweeps](starved-sweeps.md): sweeps on busy cores, and after failovers.
 - [claims-under-unmodelled-routes](claims-under-unmodelled-routes.md): a needless page that was gone, and three missed ones beside it.
 - [fault-tracking](fault-tracking.md): when a fault opened and cleared.

@@ -9,12 +9,12 @@ Seeds are those of `crates/faults/tests/tracking/paging/judge.rs`, and each open
 |---|---|---|
 | Past a sweep's budget, a mistake steers tunnelled packets into an expected fault, and no alert names them (17267) | The walk upstream of the fault followed only the class's own routes. It missed the switches that send its packets there in another form | Mended: the search also starts at each switch that rewrites the class |
 | Past the budget, an entry's unexpected loss moves into an expected fault by a `safe` step, and its alert ends (263) | By reading, the review takes the verdict's word, which has no new finding. The judge had hidden it | Open |
-| With full budgets, a translated address's alert falls to a warning after an expected change, and stays one in a later outage with no `expect` (0, with denied sources) | The sweep lists the loss as owed, so by reading the fault is in how alerts follow it. The judge had hidden it | Open. `so_it_is_with_hundreds_of_denied_sources` leaves that seed to its expected failure |
+| With full budgets, a translated address's alert falls to a warning after an expected change, and stays one in a later outage with no `expect` (0, with denied sources) | The sweep lists the loss as owed, so by reading the fault is in how alerts follow it. The judge had hidden it | [Mended](../../severity-for-each-destination.md) |
 | A port that was always denied is critical (40548) | It was listed with a debt of its address | Mended by another's fix, and now a test |
 | A finding ends in a mistake, comes back as it was expected, and is silent (50486, 50648, 14570, 12950, 12406, 14085) | By reading the histories: only a sweep ends a lapse | Open. The manual says so, and the reviewer's model allows it |
 | Past the budget, an expected loss comes to cut entries off beside a loop, and only the loop pages (40648) | Not traced | Open |
 | Needless alerts after overlapping mistakes (30515, 14563, 16023) | Not traced | Open |
-| A host port was shut with an `expect` on 0.8.0. After the upgrade the port comes up, its prefix isn't back, and nothing pages (`maintenance.py NEW server-down-on-purpose OLD`, and `host-port-back-then-null`) | By reading, 0.8.0 retired the prefix at the shut, so no debt was stored. 0.8.0 alone is silent too, and the new build alone pages | Open |
+| A host port was shut with an `expect` on 0.8.0. After the upgrade the port comes up, its prefix isn't back, and nothing pages (`maintenance.py NEW server-down-on-purpose OLD`, and `host-port-back-then-null`) | By reading, 0.8.0 retired the prefix at the shut, so no debt was stored. 0.8.0 alone is silent too, and the new build alone pages | [Mended](../../severity-for-each-destination.md#shuts-from-before-the-upgrade) |
 
 ## What held
 
@@ -44,4 +44,22 @@ Each leniency was switched off in turn, on 90 to 300 seeds.
 ## Other altered tests
 
 Those in `claims`, `denies`, `expects`, `lapses`, `overlaps`, `unmodelled` and `unsure` were read. They follow the design's stated costs: joins, denies that retire nothing, and null routes in place of summaries. The deleted ones tested code that is gone.
-`two_expected_breaks_of_one_intent…` passes only because its second `expect` now comes before the mistake, so its first order counts as a join, and isn't mended. Those in `firewalls` and `alerts` weren't read.
+`two_expected_breaks_of_one_intent…` passes only because its second `expect` now comes before the mistake, so its first order counts as a join, and isn't mended.
+
+Another model read those in `firewalls`, `alerts` and `src/alerts/tests.rs` later.
+
+| test | ruling |
+|---|---|
+| `firewalls`: routes lost behind a deny, `or_behind_a_deny`, the time to converge, a deny with an `expect`, `but_not_if_they_never_delivered…` | Justified: a deny retires nothing, and a loss behind it pages at once |
+| `so_does_a_translation_unless_it_was_retired` | Loosened: a warning passed where it had wanted silence. Strict again |
+| `no_other_deny_stands_in…` | Loosened: it dropped its first assertion, where the ruling wants the opposite. It has that now |
+| `a_route_that_denies_retires…` | Justified, but it had lost its scene behind a filter's deny. That is back |
+| `so_does_one_that_goes_while_its_server_is_denied` | Stricter |
+| `alerts`: the stories in place of the model | Justified, since the model had the former rules. It takes either answer where the manual leaves a choice, and for a link's black holes, which `links` tests |
+| `alerts`: whether an alert is about a header | Loosened: that check went, and the one that was left passed any alert with eight destinations, or with none. Neither passes now |
+| `alerts/tests.rs`: holds, namesakes, ends with the same labels, and the late post after a restore | Justified by serials and by waiting samples. `managers.rs` or `copies` has each scene, but for the next two |
+| A fault of a backup whose alerts were off, and one at a switch that is added back | Loosened: nothing had replaced them. Both are in `copies` now |
+| An alert from before the cluster had a label, and a warning after a critical alert after a warning | Loosened: those cases had gone. They are back |
+| A source that only lags | Justified: the gate now says whether it keeps its lag |
+| The label that 0.7.0 would drop | Justified: that format is gone |
+| The others in `alerts/tests.rs` | As strict. They differ only by `serial` |

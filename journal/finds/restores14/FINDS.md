@@ -20,7 +20,7 @@ Both fixes have tests in `paging/copies.rs` that were seen to fail. With the fix
 - No healthy rack paged in `stories.py`, and every rack's alert ended with its repair.
 
 `stories.py` still exits with 1. Its base has a fault of its own, "spine has no route" for 0.0.0.0/0. A loss behind a deny has that root cause too, and the firing alert
-doesn't name it (racks 53, 55 and 58; not traced further). Without that base fault, and with a disk left, `loss-behind-a-deny.py` pages for each.
+doesn't name it (racks 53, 55 and 58; [mended since](../../severity-for-each-destination.md)). Without that base fault, and with a disk left, `loss-behind-a-deny.py` pages for each.
 
 ## Altered tests
 

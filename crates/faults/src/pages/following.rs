@@ -339,6 +339,8 @@ impl Pages {
                 own.clear();
             }
         }
+        let spoken = shares.iter().flatten().filter(|it| it.listed.steps.is_empty());
+        let spoken = BTreeSet::from_iter(spoken.map(|it| id_of(it.fault)));
         let mut goes_on = Vec::new();
         for ((outage, shares), lookbacks) in self.outages.iter_mut().zip(&shares).zip(lookbacks) {
             let is_unswept = outage.sample.seen > self.debts.swept();
@@ -369,6 +371,8 @@ impl Pages {
             steps.retain(|step| is_unswept || !listing.owed_by(step, probe.kind).is_empty());
             if !is_unswept && !shares.is_empty() {
                 outage.take(shares, &self.listed, network);
+                // One that several alerts had may now stand in the part of none, and needs its own.
+                outage.causes.retain(|id| spoken.contains(id) || !listing.causes.contains_key(id));
             }
         }
         self.name_the_rest(listing, &shares, network);
@@ -466,7 +470,12 @@ impl Pages {
             let mut mild = Destination::all(&listing.mild[&id]);
             mild.retain(|own| !rest.iter().any(|it| it.covers(own)));
             rest.append(&mut mild);
-            rest.retain(|own| !named.iter().any(|it| it.covers(own)));
+            // A list that has a prefix and one inside it may mean them in different VRFs.
+            let is_beside = |it: &Destination| listed.fault.witness.addresses.contains(&it.words);
+            let has = |it: &Destination, own: &Destination| {
+                it.covers(own) && (it.prefix == own.prefix || !is_beside(it))
+            };
+            rest.retain(|own| !named.iter().any(|it| has(it, own)));
             for Destination { words, prefix, .. } in rest {
                 let has_it = |it: &&usize| {
                     let part = &self.outages[**it].sample.part;

@@ -20,8 +20,6 @@ use super::stories::{Due, Stories};
 use super::world::{LINK_SUBNETS, OUTSIDE, SWITCHES, World, forgetful, headers};
 
 const KINDS: [Kind; 2] = [Kind::Loop, Kind::BlackHole];
-/// Of an alert's destinations.
-const MOST_SHOWN: usize = 8;
 
 struct Run {
     world: World,

@@ -397,6 +397,16 @@ fn a_translated_address_that_only_warns_is_critical_once_it_is_owed_again() {
 }
 
 #[test]
+fn a_root_cause_that_two_alerts_had_pages_for_what_is_left_outside_both() {
+    check(100_197, Mix { has_uplink_shuts: true, ..FIREWALLED }).unwrap();
+}
+
+#[test]
+fn a_default_route_in_one_vrf_does_not_stand_for_a_rack_in_another() {
+    check(900_274, LEAKY).unwrap();
+}
+
+#[test]
 fn a_port_that_was_retired_is_no_part_of_a_later_outage() {
     check(13073, LEAKY).unwrap();
 }
