@@ -13,6 +13,7 @@ A sweep listed one fault for each root cause, with one severity, and one list of
 | `finds/restores14/stories.py`, racks 53, 55 and 58 | A loss behind a deny was unnamed | Such names were added only to a list of under eight |
 | Seed 100197 | A root cause had no alert | Two alerts kept it as theirs, although it stood in the part of neither |
 | Seed 900274 | A rack was unnamed | A whole `0.0.0.0/0` in the same list was taken to cover it |
+| Seed 770107 | A lost rack was unnamed until the next change | An alert took over its debt for another destination, and nothing called for the sweep that names the rest |
 
 The known issue blamed the third on restores. It needs only that no verdict shows the loss, and a restore is the usual way to that.
 

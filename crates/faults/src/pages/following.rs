@@ -370,7 +370,10 @@ impl Pages {
             goes_on.push(stands || !outage.lookbacks.is_empty());
             steps.retain(|step| is_unswept || !listing.owed_by(step, probe.kind).is_empty());
             if !is_unswept && !shares.is_empty() {
+                let steps = outage.sample.steps.len();
                 outage.take(shares, &self.listed, network);
+                // It names the rest of a debt that it has taken over only after the next sweep.
+                self.is_stale |= outage.sample.steps.len() > steps;
                 // One that several alerts had may now stand in the part of none, and needs its own.
                 outage.causes.retain(|id| spoken.contains(id) || !listing.causes.contains_key(id));
             }

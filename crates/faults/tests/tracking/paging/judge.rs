@@ -407,6 +407,11 @@ fn a_default_route_in_one_vrf_does_not_stand_for_a_rack_in_another() {
 }
 
 #[test]
+fn an_alert_that_takes_over_a_debt_names_all_of_it() {
+    check(770_107, PLAIN).unwrap();
+}
+
+#[test]
 fn a_port_that_was_retired_is_no_part_of_a_later_outage() {
     check(13073, LEAKY).unwrap();
 }
