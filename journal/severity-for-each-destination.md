@@ -10,6 +10,7 @@ A sweep listed one fault for each root cause, with one severity, and one list of
 |---|---|---|
 | The judge's seed 0, with denied sources | A warning stayed one when its debt fell due again | Any alert that had a debt's step counted as telling of it, whatever its severity |
 | Seed 14563 | A critical alert went on for a port that never worked | Such names were put in a critical cause's list, and the watches had them too |
+| Seed 921535 | The same, once its own outage was mended | An old verdict for another port was taken to show that it had worked. That port must now still be lost |
 | `finds/restores14/stories.py`, racks 53, 55 and 58 | A loss behind a deny was unnamed | Such names were added only to a list of under eight |
 | Seed 100197 | A root cause had no alert | Two alerts kept it as theirs, although it stood in the part of neither |
 | Seed 900274 | A rack was unnamed | A whole `0.0.0.0/0` in the same list was taken to cover it |

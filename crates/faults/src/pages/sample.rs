@@ -230,9 +230,13 @@ impl Sample {
         all
     }
 
-    /// Whether the verdict of its step shows that it was delivered until then, and that step didn't expect
-    /// its loss. A sweep of 0.7.0 may have read the step, and made no debt.
-    fn is_shown_to_have_worked(&self, ledger: &Ledger, network: &Network) -> Result<bool, Error> {
+    /// Whether the verdict of its step shows a header that was delivered until then and is lost `now`, and that
+    /// step didn't expect its loss. A sweep of 0.7.0 may have read the step, and made no debt.
+    fn is_shown_to_have_worked(
+        &self,
+        (ledger, now): (&Ledger, Position),
+        network: &Network,
+    ) -> Result<bool, Error> {
         let (position, own) = (self.opened.position, self.header());
         if self.probe.kind != Kind::BlackHole
             || self.opened.or_before
@@ -246,7 +250,14 @@ impl Sample {
                 && it.finding != Some(Row::DeadEnd)
                 && listed_prefixes(it).any(|it| it.holds(family, dst))
         };
-        Ok(ledger.verdict(position)?.unwrap_or_default().violations.iter().any(shows_it) && {
+        let verdict = ledger.verdict(position)?.unwrap_or_default();
+        let Some(shown) = verdict.violations.into_iter().find(shows_it) else { return Ok(false) };
+        // Its own witness may be of a port that never worked.
+        let is_alike = shown.header.dst.is_ipv4() == own.dst.is_ipv4();
+        let fields = if is_alike { &shown.header } else { own };
+        let header = NamedHeader { dst: own.dst, ..fields.clone() };
+        let probe = Probe { header, entry: None, ..Probe::of(&shown) };
+        Ok(lives(ledger, &[(now, &probe)], now, &|| false)?[0].is_some() && {
             let given = Given::to(ledger, &step_at(ledger, position)?)?;
             !covers(given.own.iter(), &self.fault.witness, own.resolve(network))
         })
@@ -399,7 +410,7 @@ impl Pages {
             }
             if sample.is_listed
                 && sample.is_mild
-                && sample.is_shown_to_have_worked(ledger, &network)?
+                && sample.is_shown_to_have_worked((ledger, now), &network)?
             {
                 (sample.is_mild, sample.has_worked) = (false, true);
             }

@@ -484,6 +484,7 @@ fn known_issue_a_translated_address_should_be_silent_after_a_mistake_past_the_bu
 #[test]
 fn a_port_that_never_worked_only_warns_beside_an_outage() {
     check(14563, FIREWALLED).unwrap();
+    check(921_535, Mix { has_uplink_shuts: true, ..FIREWALLED }).unwrap();
 }
 
 #[test]
