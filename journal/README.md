@@ -65,7 +65,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [time-order](time-order.md), [timed-backlogs](timed-backlogs.md): changes are put in time order before they are checked.
 - [one-measured-time](one-measured-time.md), [time-that-does-not-step](time-that-does-not-step.md), [doubted-spans](doubted-spans.md), [sign-offs-in-an-outage](sign-offs-in-an-outage.md): one measured clock.
 - [doubts-and-rewinds](doubts-and-rewinds.md), [no-silent-endings](no-silent-endings.md): suspicions, and how each ends.
-- [spans](spans.md): a step has an earliest and a latest time.
+- [spans](spans.md), [waiting-changes](waiting-changes.md): a step has an earliest and a latest time, and a wait alters neither.
 - [close-changes](close-changes.md), [crowds](crowds.md): every order that the clocks allow, and why no fault is missed.
 - [rewind-costs](rewind-costs.md), [late-findings-on-time](late-findings-on-time.md), [timed-waves-on-the-new-engine](timed-waves-on-the-new-engine.md): keeping rewinds cheap.
 
@@ -90,7 +90,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 
 - [real-feeds](real-feeds.md), [agent-and-import](agent-and-import.md): one translation for every format.
 - [reading-dumps-exactly](reading-dumps-exactly.md), [vendor-dumps](vendor-dumps.md), [rules-that-do-less-than-they-say](rules-that-do-less-than-they-say.md), [packets-that-no-question-names](packets-that-no-question-names.md): what isn't understood is unmodelled.
-- [changes-by-hand](changes-by-hand.md), [readers-of-devices](readers-of-devices.md): what a change does beyond its words, and what is known to be harmless.
+- [changes-by-hand](changes-by-hand.md), [readers-of-devices](readers-of-devices.md), [stateful-rules](stateful-rules.md): what a change does beyond its words, and what is known to be harmless.
 - [lowered-filters](lowered-filters.md): imported filters can't be edited.
 - [one-step-between-dumps](one-step-between-dumps.md), [agent-small-fixes](agent-small-fixes.md): smaller decisions.
 

@@ -21,6 +21,7 @@ mod next_hops;
 mod outer_headers;
 mod ports;
 mod premises;
+mod sides;
 mod tunnel_exits;
 mod two_way;
 
@@ -37,7 +38,8 @@ pub use self::directory::{Directory, Surroundings};
 use self::fib::{Fibs, RouteEffect};
 pub use self::premises::{claim_filters, is_of_a_backup, keep_used_ids};
 pub(crate) use self::premises::{
-    end_premises_of_repaired_ports, restate_inner_premises, restate_lowered, watch_far_ends,
+    claim_unshut_ports, end_premises_of_repaired_ports, restate_inner_premises, restate_lowered,
+    watch_far_ends,
 };
 use crate::device::{DEFAULT_VRF, Device, InterfaceKind, RouteTarget, RoutingTable, host};
 use crate::special_addresses::is_forwarded;
@@ -72,11 +74,10 @@ impl Device {
         for rule in self.unmodelled.iter().chain(doubts.map(|it| &it.1)) {
             add_unmodelled(&mut tables, self.with_parts(rule.clone()));
         }
-        for rule in
-            arp::doubts(self, &fibs, around).into_iter().chain(two_way::doubts(self, around))
-        {
+        for rule in arp::doubts(self, &fibs, around) {
             add_unmodelled(&mut tables, rule);
         }
+        two_way::doubt(self, around, &fibs, &mut tables);
         let daemon_hops = arp::doubt_tunnels(self, around, &mut tables);
         let checks_exits = tunnel_exits::doubt(self, &fibs, around, &mut tables);
         let all = self.interfaces.iter();

@@ -45,6 +45,7 @@ mod searches;
 mod short_history;
 mod side_effects;
 mod stalled_client;
+mod stateful;
 mod step_files;
 mod storage;
 mod stored_data;

@@ -207,6 +207,11 @@ fn filter<M: SerializeMap>(
 fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Result<(), M::Error> {
     match claim {
         Claim::Lowered => map.serialize_entry("lowered", &true),
+        Claim::Unshut => map.serialize_entry("unshut", &true),
+        Claim::Volatile(ports) => {
+            map.serialize_entry("lose_addresses", &ports.addresses)?;
+            map.serialize_entry("lose_next_hops", &ports.next_hops)
+        }
         Claim::Filter(own) => filter(map, network, own),
         Claim::Multipath { port, up, within } => {
             map.serialize_entry("port", port)?;
@@ -233,6 +238,15 @@ fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Resu
             optional(map, "vrf", Some(network.vrf_name(*vrf)).filter(|name| *name != "default"))?;
             map.serialize_entry("ports", ports)?;
             map.serialize_entry("daemon", prefixes)
+        }
+        Claim::Bypass(own) => {
+            optional(map, "vrf", Some(network.vrf_name(own.vrf)).filter(|it| *it != "default"))?;
+            map.serialize_entry("ports", &own.ports)?;
+            map.serialize_entry("side", &own.side)?;
+            optional(map, "hairpin", own.is_hairpin.then_some(true))?;
+            let flows = LazyList(|| own.flows.iter().map(|it| Json(network, it)));
+            map.serialize_entry("flows", &flows)?;
+            map.serialize_entry("destinations", &own.destinations)
         }
         Claim::Port { port, up } => {
             map.serialize_entry("port", port)?;
