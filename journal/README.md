@@ -79,6 +79,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [when-a-lapse-ends](when-a-lapse-ends.md): why pages no longer depend on when sweeps ran, and excuses that take too many matches.
 - [sweeps-without-budgets](sweeps-without-budgets.md): much work makes a sweep late, and never alters its answer.
 - [restores-inherit-no-silence](restores-inherit-no-silence.md), which replaces [debts-through-a-restore](debts-through-a-restore.md), and [a-serial-for-each-alert](a-serial-for-each-alert.md).
+- [severity-for-each-destination](severity-for-each-destination.md): warnings beside outages, losses behind denies, and shuts from before the upgrade.
 - [starved-sweeps](starved-sweeps.md): sweeps on busy cores, and after failovers.
 - [claims-under-unmodelled-routes](claims-under-unmodelled-routes.md): a needless page that was gone, and three missed ones beside it.
 - [fault-tracking](fault-tracking.md): when a fault opened and cleared.

@@ -20,8 +20,6 @@ use super::stories::{Due, Stories};
 use super::world::{LINK_SUBNETS, OUTSIDE, SWITCHES, World, forgetful, headers};
 
 const KINDS: [Kind; 2] = [Kind::Loop, Kind::BlackHole];
-/// Of an alert's destinations.
-const MOST_SHOWN: usize = 8;
 
 struct Run {
     world: World,
@@ -176,6 +174,7 @@ impl Run {
         );
         println!("  {place}, {} ms: {shown:?}", self.now_ms);
         for alert in &alerts {
+            assert_ne!(named(alert).count(), 0, "{place}: {alert} names nothing");
             for prefix in named(alert) {
                 let kind = kind_of(alert);
                 let mut own = headers().filter(|it| prefix.covers(dst_of(it)));
@@ -188,10 +187,10 @@ impl Run {
         }
         if is_all_old {
             for &(header, kind) in &paging {
-                let is_named = alerts.iter().filter(|it| kind_of(it) == kind).any(|alert| {
-                    named(alert).count() == MOST_SHOWN
-                        || named(alert).any(|it| it.covers(dst_of(&header)))
-                });
+                let is_named = alerts
+                    .iter()
+                    .filter(|it| kind_of(it) == kind)
+                    .any(|alert| named(alert).any(|it| it.covers(dst_of(&header))));
                 let story = &self.stories.all[&header];
                 assert!(is_named, "{place}: no alert names {}: {story:?}", dst_of(&header));
             }

@@ -298,14 +298,9 @@ fn check(seed: u64, mix: Mix) -> Result<[usize; 2], String> {
 }
 
 fn check_all(mix: Mix) {
-    check_all_but(mix, &[]);
-}
-
-/// Each seed that is left out has an expected failure of its own.
-fn check_all_but(mix: Mix, known: &[u64]) {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let seeds = number("HOPCHECK_FIRST_SEED", 0)..number("HOPCHECK_SEEDS", 90);
-    let results = Vec::from_iter(seeds.filter(|it| !known.contains(it)).map(|it| check(it, mix)));
+    let results = Vec::from_iter(seeds.map(|it| check(it, mix)));
     let wrong = Vec::from_iter(results.iter().filter_map(|it| it.clone().err()));
     assert!(wrong.is_empty(), "{} histories are wrong:\n{}", wrong.len(), wrong.join("\n"));
     let [due, meant] = [0, 1].map(|at| results.iter().flatten().map(|it| it[at]).sum::<usize>());
@@ -339,7 +334,7 @@ fn so_it_is_with_a_leak() {
 
 #[test]
 fn so_it_is_with_hundreds_of_denied_sources() {
-    check_all_but(BLOCKLISTED, &[0]);
+    check_all(BLOCKLISTED);
 }
 
 #[test]
@@ -399,6 +394,26 @@ fn so_does_one_that_was_expected_beside_a_mistake_which_is_over() {
 }
 
 #[test]
+fn a_translated_address_that_only_warns_is_critical_once_it_is_owed_again() {
+    check(0, BLOCKLISTED).unwrap();
+}
+
+#[test]
+fn a_root_cause_that_two_alerts_had_pages_for_what_is_left_outside_both() {
+    check(100_197, Mix { has_uplink_shuts: true, ..FIREWALLED }).unwrap();
+}
+
+#[test]
+fn a_default_route_in_one_vrf_does_not_stand_for_a_rack_in_another() {
+    check(900_274, LEAKY).unwrap();
+}
+
+#[test]
+fn an_alert_that_takes_over_a_debt_names_all_of_it() {
+    check(770_107, PLAIN).unwrap();
+}
+
+#[test]
 fn a_port_that_was_retired_is_no_part_of_a_later_outage() {
     check(13073, LEAKY).unwrap();
 }
@@ -440,9 +455,9 @@ fn a_translated_address_is_silent_after_a_mistake() {
 }
 
 #[test]
-#[should_panic = "a needless page, of {Mild: 203.0.113.7/32}"]
-fn known_issue_a_port_that_never_worked_should_only_warn_beside_an_outage() {
+fn a_port_that_never_worked_only_warns_beside_an_outage() {
     check(14563, FIREWALLED).unwrap();
+    check(921_535, Mix { has_uplink_shuts: true, ..FIREWALLED }).unwrap();
 }
 
 #[test]
@@ -453,10 +468,4 @@ fn an_inconsistency_that_ends_for_one_denied_source_warns_for_the_others() {
 #[test]
 fn a_loss_that_moves_into_an_expected_fault_pages() {
     check(263, SHUTTING).unwrap();
-}
-
-#[test]
-#[should_panic = "the black_hole of 203.0.113.7:0 is silent"]
-fn known_issue_a_translated_address_that_only_warns_should_be_critical_in_a_later_outage() {
-    check(0, BLOCKLISTED).unwrap();
 }
