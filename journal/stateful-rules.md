@@ -23,6 +23,9 @@ VRFs don't part a side, since any switch may leak between them.
 
 **A trace** is of one direction. If only the replies pass the router, the first packets do all arrive, and the replies' trace is in doubt. So it is for a stateless deny.
 
+**Tunnels.** No premise binds a far VTEP: binding them all is quadratic where each leaf is stateful. So an unmodelled rule stands for what comes out of a tunnel and may go back into the fabric.
+A leaf's own traffic never meets it, but it leaves audits incomplete.
+
 ## Marks
 
 A reply is read once for each mark that its flow can have. Those were the constants in the rules, which missed two bits that are set apart, and took a computed mark for 0.
@@ -35,7 +38,3 @@ Such rules no longer count, which leaves 1,053.
 
 **Ways beyond the edge ports.** Two edge ports with routes to one prefix may lead to one network, or to two anycast servers, and the outside may answer by a border that has no such route. The dumps are the same.
 Doubting every pair of edge ports would doubt every stateful leaf. So it takes a sign: the same subnet, two default routes, or nearby ECMP.
-
-## Still open
-
-A packet that comes out of a VXLAN tunnel was sent by a far VTEP, which no premise binds. Binding them all is quadratic where each leaf is stateful.

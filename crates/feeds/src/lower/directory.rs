@@ -232,6 +232,10 @@ impl Directory {
         subnets.chain(exits.map(|it| Prefix::all(it.0))).collect()
     }
 
+    pub(super) fn ends_tunnels(&self, switch: &str) -> bool {
+        self.interfaces(switch).iter().any(|it| !it.tunnels.is_empty())
+    }
+
     pub(super) fn answerers(&self) -> &Answerers {
         self.answerers.get_or_init(|| {
             let mut found = Answerers::default();

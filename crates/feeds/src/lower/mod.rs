@@ -77,7 +77,7 @@ impl Device {
         for rule in arp::doubts(self, &fibs, around) {
             add_unmodelled(&mut tables, rule);
         }
-        two_way::doubt(self, around, &fibs, &mut tables);
+        let doubts_follow_routes = two_way::doubt(self, around, &fibs, &mut tables);
         let daemon_hops = arp::doubt_tunnels(self, around, &mut tables);
         let checks_exits = tunnel_exits::doubt(self, &fibs, around, &mut tables);
         let all = self.interfaces.iter();
@@ -92,6 +92,7 @@ impl Device {
         premises::of_carried_ports(self, around, &mut tables);
         let is_interdependent = filters_follow_routes
             || checks_exits
+            || doubts_follow_routes
             || tables.premises.bear_on_sources()
             || tables.premises.by_id().values().any(|it| is_of_a_backup(it))
             || fibs.is_layered()

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hopcheck_model::{Bypass, Family, Name, PortSet, Prefix, SwitchId, Way};
 
 use super::Surroundings;
-use super::fib::{Exits, FibEntry, Fibs, RouteEffect};
+use super::fib::{Exits, Fib, FibEntry, Fibs, RouteEffect};
 use crate::device::{Device, InterfaceKind, whole_port};
 use crate::linux::IpRoute;
 
@@ -15,6 +15,7 @@ pub(super) struct Side {
     pub ports: Vec<Name>,
     /// They all end at one switch, in one VRF.
     pub is_hairpin: bool,
+    pub has_tunnel_ends: bool,
     /// What lies beyond its edge ports, and also beyond the router's or another side's.
     pub shared: BTreeSet<Prefix>,
 }
@@ -41,13 +42,16 @@ impl Surroundings {
             own.contains(dst)
                 || dst.length() == 0 && others.iter().filter(|it| it.contains(dst)).count() > 1
         };
-        let side = |(part, beyond): (&BTreeSet<_>, &BTreeSet<Prefix>)| {
+        let side = |(part, beyond): (&BTreeSet<SwitchId>, &BTreeSet<Prefix>)| {
             let links = self.peers.iter();
             let links = links.filter(|it| neighbour(it.0).is_some_and(|it| part.contains(&it)));
             let ends = BTreeSet::from_iter(links.clone().map(|it| (neighbour(it.0), &it.1.vrf)));
             Side {
                 ports: links.map(|it| it.0.clone()).collect(),
                 is_hairpin: ends.len() == 1,
+                has_tunnel_ends: part
+                    .iter()
+                    .any(|&it| self.directory.ends_tunnels(self.network.switch_name(it))),
                 shared: beyond.iter().copied().filter(is_shared).collect(),
             }
         };
@@ -69,14 +73,7 @@ impl Side {
         let addresses = interfaces.iter().filter_map(|it| device.interfaces.get(it));
         let subnets = addresses.flat_map(|it| &it.addresses).map(|it| it.subnet);
         let unclaimed = BTreeSet::from_iter(subnets.chain(doubted.iter().copied()));
-        // A tunnel or a leak may lead anywhere.
-        let may_lead_back = |FibEntry { exits, effect }: &FibEntry| match exits {
-            Exits::By(all) => all.iter().any(|it| {
-                interfaces.contains(&whole_port(it)) || device.kind_of(it) == InterfaceKind::Vxlan
-            }),
-            Exits::Any => !matches!(effect, RouteEffect::Unmodelled(_)),
-            Exits::None | Exits::Local => false,
-        };
+        let may_lead_back = |it| may_lead_to(device, &interfaces, it);
         let own = Family::ALL.iter().filter_map(|&it| fibs.merged().get(&(vrf.clone(), it)));
         let routes = own.flat_map(|it| &it.routes).filter(|it| it.1.effect != RouteEffect::Throw);
         let routes = routes.filter(|own| !unclaimed.contains(own.0));
@@ -94,6 +91,52 @@ impl Side {
         });
         all
     }
+}
+
+/// A tunnel or a leak may lead anywhere.
+fn may_lead_to(device: &Device, interfaces: &BTreeSet<Name>, route: &FibEntry) -> bool {
+    match &route.exits {
+        Exits::By(all) => all.iter().any(|it| {
+            interfaces.contains(&whole_port(it)) || device.kind_of(it) == InterfaceKind::Vxlan
+        }),
+        Exits::Any => !matches!(route.effect, RouteEffect::Unmodelled(_)),
+        Exits::None | Exits::Local => false,
+    }
+}
+
+/// Disjoint prefixes for all but what the routes keep from tunnels and from the sides that have tunnels' ends.
+/// What has no route is among them, so that a far rack's route can come and go.
+pub(super) fn towards_tunnels(
+    device: &Device,
+    sides: &[Side],
+    fib: &Fib,
+    family: Family,
+) -> Vec<Prefix> {
+    const MOST: usize = 1024;
+    let ports = sides.iter().filter(|it| it.has_tunnel_ends).flat_map(|it| &it.ports);
+    let interfaces = BTreeSet::from_iter(ports.map(|it| whole_port(it)));
+    let routes = fib.routes.iter().filter(|it| it.1.effect != RouteEffect::Throw);
+    let routes =
+        Vec::from_iter(routes.map(|(&dst, it)| (dst, may_lead_to(device, &interfaces, it))));
+    let mut all = Vec::new();
+    add_picked(Prefix::all(family), true, &routes, &mut all);
+    if all.len() > MOST { vec![Prefix::all(family)] } else { all }
+}
+
+/// Adds the parts of `whole` whose longest route is picked. `routes` are those inside it, sorted.
+fn add_picked(whole: Prefix, is_picked: bool, routes: &[(Prefix, bool)], all: &mut Vec<Prefix>) {
+    let (is_picked, routes) = match routes {
+        [(dst, own), rest @ ..] if *dst == whole => (*own, rest),
+        _ => (is_picked, routes),
+    };
+    if routes.iter().all(|it| it.1 == is_picked) {
+        return all.extend(is_picked.then_some(whole));
+    }
+    let halves =
+        [whole.bits(), whole.last()].map(|it| Prefix::new(whole.family(), it, whole.length() + 1));
+    let (low, high) = routes.split_at(routes.partition_point(|it| halves[0].covers(it.0)));
+    add_picked(halves[0], is_picked, low, all);
+    add_picked(halves[1], is_picked, high, all);
 }
 
 impl IpRoute {

@@ -10,8 +10,8 @@ use hopcheck_model::{Bypass, Claim, Family, Hook, Match, Name, Op, Port, Prefix,
 use hopcheck_model::{Switch, SwitchId, Tables, Unmodelled, Way};
 
 use super::fib::Fibs;
-use super::sides::has_interface;
-use super::{Surroundings, add_unmodelled};
+use super::sides::{Side, has_interface, towards_tunnels};
+use super::{DECAP_LINK, Surroundings, add_unmodelled};
 use crate::device::{DEFAULT_VRF, around, is_dead, whole_port};
 use crate::device::{Device, DeviceRoute, NextHop, RouteTarget, RoutingTable, RuleAction};
 use crate::linux::{Direction, IpNextHop, IpRoute, TwoWayRule, two_way_rules};
@@ -118,10 +118,21 @@ impl Surroundings {
     }
 }
 
-pub(super) fn doubt(device: &Device, around: &Surroundings, fibs: &Fibs, tables: &mut Tables) {
-    let has_any = device.stateful_rules.is_some() && !around.peers.is_empty();
+/// Returns whether any doubt was worked out from the routes, beyond what the premises say.
+pub(super) fn doubt(
+    device: &Device,
+    around: &Surroundings,
+    fibs: &Fibs,
+    tables: &mut Tables,
+) -> bool {
+    let has_neighbours = !around.peers.is_empty() || !device.tunnels.is_empty();
+    let has_any = device.stateful_rules.is_some() && has_neighbours;
     let rules = if has_any { two_way_rules(device) } else { Vec::new() };
-    for side in if rules.is_empty() { Vec::new() } else { around.sides() } {
+    if rules.is_empty() {
+        return false;
+    }
+    let sides = around.sides();
+    for side in &sides {
         // Ports that are alike share a premise.
         let mut alike = BTreeMap::<_, Vec<&Name>>::new();
         for port in &side.ports {
@@ -155,6 +166,47 @@ pub(super) fn doubt(device: &Device, around: &Surroundings, fibs: &Fibs, tables:
             tables.apply(&Op::SetPremise(premise.into()));
         }
     }
+    doubt_tunnelled((device, around, fibs), &rules, &sides, tables)
+}
+
+/// No premise binds the far end of a tunnel, which may send the router anything.
+fn doubt_tunnelled(
+    (device, around, fibs): (&Device, &Surroundings, &Fibs),
+    rules: &[TwoWayRule],
+    sides: &[Side],
+    tables: &mut Tables,
+) -> bool {
+    let mut has_any = false;
+    for ((name, family), fib) in fibs.merged() {
+        let own = device.interfaces.iter().filter(|(own, it)| {
+            it.master.is_none() && it.vrf() == *name && device.is_over_vxlan(own)
+        });
+        let flows = BTreeMap::from_iter(own.flat_map(|it| harmed_flows(rules, it.0, Stage::In)));
+        let Some(vrf) = around.vrf(name).ok().filter(|_| !flows.is_empty()) else { continue };
+        has_any = true;
+        let back = towards_tunnels(device, sides, fib, *family);
+        let mut doubts = BTreeMap::new();
+        back.iter().for_each(|&dst| doubts.extend(within(&flows, Match::route(vrf, dst))));
+        let goes_back = |rule: &&TwoWayRule| {
+            rule.leaving.dst != rule.arriving.dst
+                && flows.contains_key(&rule.arriving)
+                && rule
+                    .leaving
+                    .dst
+                    .is_some_and(|own| back.iter().any(|it| it.covers(own.enclosing())))
+        };
+        let translated = rules.iter().filter(goes_back).map(|it| (it.arriving, &it.id)).collect();
+        doubts.extend(within(&translated, Match::route(vrf, Prefix::all(*family))));
+        if around.has_decap_link() {
+            doubt_on(&DECAP_LINK[1], Stage::In, doubts, tables);
+            continue;
+        }
+        for (matching, id) in doubts {
+            let id = format!("{id}, bypassed by a tunnel").into();
+            add_unmodelled(tables, Unmodelled { id, matching, hook: None, why: WHY.into() });
+        }
+    }
+    has_any
 }
 
 fn doubt_on(port: &Name, stage: Stage, flows: BTreeMap<Match, &Name>, tables: &mut Tables) {

@@ -8,7 +8,7 @@ use serde_json::Value;
 use super::PacketSort;
 use super::unasked::{Chains, Dropped, mentions};
 use super::values::Type;
-use crate::device::{Device, host};
+use crate::device::{Device, Interface, InterfaceKind, host};
 use crate::policy::list::ListEntry;
 use crate::policy::{Case, ChainExit, Condition, Field, Ports, Walked};
 
@@ -147,7 +147,10 @@ pub(crate) fn two_way_rules(device: &Device) -> Vec<TwoWayRule> {
     // A reply is read with the TCP flags of a first packet.
     let true_replies =
         if acts_on_tcp_flags(objects) { Vec::new() } else { read(&without_nat(objects)) };
-    let ports = Vec::from_iter(device.ports().filter(|it| it.1.part_of.is_none()).map(|it| it.0));
+    let is_routed =
+        |it: &Interface| it.is_port() || it.kind == InterfaceKind::Vxlan && it.master.is_none();
+    let ports = device.interfaces.iter().filter(|it| is_routed(it.1) && it.1.part_of.is_none());
+    let ports = Vec::from_iter(ports.map(|it| it.0));
     let arriving = Case::arriving(ports.iter().map(|&it| it.clone())).condition;
     let tells_ports_apart =
         replies.iter().chain([&first, &picked_up, &invalid]).any(Chains::names_leaving_ports);

@@ -116,6 +116,7 @@ impl Lab {
             files.extend(dump(node, name, as_text));
             let more = [
                 ("neigh.json", "ip -j neigh show nud all"),
+                ("fdb.json", "bridge -j fdb show"),
                 ("qdisc.txt", "tc qdisc"),
                 ("sysctl4.txt", "sysctl net.ipv4.conf"),
             ];
@@ -387,6 +388,39 @@ fn so_it_is_if_two_routers_reach_the_same_hosts_or_the_outside() {
     lab.sh("s1", "ip route add 10.1.1.0/24 via 10.0.1.0; ip route add default via 10.9.0.10");
     lab.sh("b", "ip route add 10.1.1.0/24 via 10.0.2.0; ip route add default via 10.1.2.10");
     lab.sh("b", &invalid);
+    lab.must_agree(HOST, false, Lab::connects);
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn so_it_is_for_what_comes_out_of_a_tunnel_and_goes_into_one() {
+    let lab = Lab::with_two_spines();
+    let ends = [("a", 1), ("b", 2), ("s1", 3)];
+    let underlay = [
+        "ip route add 10.9.0.0/24 via 10.0.1.1",
+        "ip route add 10.9.0.0/24 via 10.0.1.3",
+        "ip route add 10.9.0.1 via 10.0.1.0; ip route add 10.9.0.2 via 10.0.1.2",
+    ];
+    for ((node, own), routes) in ends.into_iter().zip(underlay) {
+        lab.sh(node, &format!("ip addr add 10.9.0.{own}/32 dev lo; {routes}
+            ip link add vx address 02:00:00:00:00:0{own} up type vxlan id 7 local 10.9.0.{own} dstport 4789 nolearning"));
+        for (_, far) in ends.into_iter().filter(|it| it.0 != node) {
+            lab.sh(node, &format!("bridge fdb add 02:00:00:00:00:0{far} dev vx dst 10.9.0.{far}
+                ip neigh add 10.9.0.{far} lladdr 02:00:00:00:00:0{far} dev vx nud noarp extern_learn"));
+        }
+    }
+    let tunnel = |node, rack, end| {
+        lab.sh(
+            node,
+            &format!("ip route replace 10.1.{rack}.0/24 via 10.9.0.{end} dev vx onlink proto bgp"),
+        );
+    };
+    [("a", 2, 2), ("b", 1, 1), ("s1", 1, 1), ("s1", 2, 2)]
+        .iter()
+        .for_each(|it| tunnel(it.0, it.1, it.2));
+    ends.iter().for_each(|it| lab.sh(it.0, &forward_chain("ct state invalid drop")));
+    lab.must_agree(HOST, true, Lab::connects);
+    tunnel("a", 2, 3);
     lab.must_agree(HOST, false, Lab::connects);
 }
 
