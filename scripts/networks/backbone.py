@@ -183,7 +183,8 @@ class Backbone:
         while True:
             # Only a span that is the one way between its ends is sure to lose packets.
             spans = [(a, b) for a, b in self.metric if self.next_cities[b][a] == (b,)]
-            a, b = span = self.rng.choice(spans)
+            load = [sum(b in towards[a] for towards in self.next_cities) for a, b in spans]
+            a, b = span = self.rng.choices(spans, load)[0]
             dark = self._ports(a, b, False, last)
             for change in dark:
                 change.kinds = ["black_hole"]

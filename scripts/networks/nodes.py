@@ -29,7 +29,7 @@ from workload import (
 )
 
 NODES = 172 << 24 | 16 << 16
-PODS = 10 << 24
+PODS: int = 10 << 24
 BLOCK, RACK, CALLS = 64, 40, 4
 
 
