@@ -29,7 +29,7 @@ from workload import (
 )
 
 NODES = 172 << 24 | 16 << 16
-PODS: int = 10 << 24
+PODS = 10 << 24
 BLOCK, RACK, CALLS = 64, 40, 4
 
 
@@ -66,7 +66,8 @@ class Pod:
 
 class Nodes:
     def __init__(self, seed: int, switches: int, rules: int) -> None:
-        self.rng = rng = random.Random(seed)
+        self.rng: random.Random = random.Random(seed)
+        rng = self.rng
         self.cabling = cabling = Cabling()
         spines, racks = min(8, 2 + switches // 300), max(2, switches // (RACK + 1))
         self.spines = [cabling.add(f"spine{it}", ["wan"]) for it in range(spines)]
@@ -107,7 +108,8 @@ class Nodes:
 
     def _free_address(self, node: str) -> int:
         block = range(self._block(node), self._block(node) + BLOCK)
-        return self.rng.choice(sorted({*block} - {pod.address for pod in self.pods[node]}))
+        free: list[int] = sorted({*block} - {pod.address for pod in self.pods[node]})
+        return self.rng.choice(free)
 
     def tables(self, switch: str) -> Iterator[Json]:
         if switch in self.number:
