@@ -4,22 +4,25 @@
 //! be, while all its findings were meant before the step, and none of its causes stood unexcused. If
 //! the step expects it, its findings may be new.
 
+mod shortcuts;
+
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::slice::from_ref;
 
 use hopcheck_model::{End, Expect, Key, KeyRange, Kind, Name, Op, Row, Scope, Step, SwitchId};
 
-use super::extents::{Extent, matches_of, outside, own_ranges};
+use super::extents::{Extent, matches_of, own_ranges};
 use super::local;
 use super::sites::{Mark, Marks, Root, Roots, Site};
+use super::vicinity::States;
 use crate::Engine;
 use crate::area::{Area, areas, clip_to};
 use crate::budget::Job;
-use crate::overlay::rewriters;
 use crate::sets::{Bdd, MatchExcept, Set};
 use crate::store::{Plane, Side};
-use crate::walk::{Class, Comparison, Finding, Upstream, Walker};
+use crate::walk::{Class, Comparison, Finding, Walker};
 
 /// Some headers for which the causes at a site are excused.
 pub trait Excused {
@@ -35,14 +38,19 @@ pub trait Excused {
 /// What is to be carried.
 pub struct Carry<'a, E> {
     pub excuses: &'a [E],
+    /// Others that hold after the step. They aren't carried, but what they excuse overlaps nothing.
+    pub settled: &'a [E],
     /// The step's own.
     pub expects: &'a [Expect],
     /// The indices of the excuses whose step has only just expected their headers' faults. That covers the
     /// findings of entries which a mistake keeps from coming to them.
     pub forgiving: &'a [usize],
     pub part: &'a Scope,
-    /// If only one site matters, just the switches upstream of it are walked.
-    pub only: Option<&'a Site>,
+    /// Where the caller needn't hear of a black hole that overlaps an excused one or is its heir.
+    pub lapsed: &'a Scope,
+    /// Each is false only if the step is known not to.
+    pub may_bring_dead_ends: bool,
+    pub may_break_intents: bool,
 }
 
 /// The root causes that stand at a site.
@@ -72,12 +80,15 @@ impl SiteCauses {
 pub struct Carried {
     /// The destinations that the step may bear on, in the part or not.
     pub touched: Scope,
-    /// Those of the part for which the visits ran out, and those past the limits on work. Nothing is
-    /// said of either.
-    pub left: Scope,
+    /// Those of the part that are past the limits on work. Nothing is said of them.
     pub too_complex: Scope,
-    /// Where a mistake has joined an excused cause, or taken over one of its findings.
-    pub overlapped: Scope,
+    /// By an excuse's index: the headers for which a mistake of its kind has joined an excused cause, or taken over
+    /// one of its findings.
+    pub lapsed: BTreeMap<usize, Extent>,
+    /// Where the step has begun a finding of an excuse's kind for its headers, even if nothing delivers them.
+    pub worsened: Scope,
+    /// Where it is lapsed, and the step has at most led packets into other black holes. So no mistake has ended.
+    pub deepened: Scope,
     /// Where the step has brought a cause for headers that have an unexcused one too.
     pub beside_a_mistake: Scope,
     /// By an excuse's index: the destinations of which it loses headers, and what it keeps there.
@@ -91,6 +102,7 @@ pub struct Carried {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum Outcome {
     Shrunk(usize),
+    Lapsed(usize),
     Heir(usize, SiteCauses),
     Brought(SiteCauses),
 }
@@ -99,23 +111,18 @@ enum Outcome {
 #[derive(Default)]
 struct Outcomes {
     sets: Vec<(Outcome, Set)>,
-    is_overlapped: bool,
+    is_worsened: bool,
+    is_deepened: bool,
     is_beside_a_mistake: bool,
 }
 
 impl Engine {
-    /// Applies a step. Each class that it may bear on is walked, and takes one of the `visits` for each
-    /// vertex.
-    pub fn apply_carrying(
-        &mut self,
-        step: &Step,
-        carry: &Carry<impl Excused>,
-        visits: &mut usize,
-    ) -> Carried {
+    /// Applies a step, and says what becomes of the excuses in each class that it may bear on.
+    pub fn apply_carrying(&mut self, step: &Step, carry: &Carry<impl Excused>) -> Carried {
         let shutting = step.ops().filter(|it| matches!(it.1, Op::SetPort { up: false, .. }));
         let walk = Walk { carry, shutting: shutting.map(|it| it.0).collect() };
         self.across(step, |plane, walker| {
-            Job::Audit.run(plane, walker, |plane, walker| walk.across(plane, walker, visits))
+            Job::Audit.run(plane, walker, |plane, walker| walk.across(plane, walker))
         })
     }
 }
@@ -127,29 +134,26 @@ struct Walk<'a, E> {
 }
 
 impl<E: Excused> Walk<'_, E> {
-    fn across(&self, plane: &Plane, walker: &mut Walker, visits: &mut usize) -> Carried {
+    fn across(&self, plane: &Plane, walker: &mut Walker) -> Carried {
         let areas = areas(plane);
         let touched =
             Scope::from_iter(areas.iter().flat_map(|it| plane.scope().within(it.dest.range())));
         let part =
             Scope::from_iter(touched.ranges().iter().flat_map(|&it| self.carry.part.within(it)));
         let areas = clip_to(&part, areas).into_iter().map(|it| Area { focus: None, ..it });
-        let [mut walked, mut too_complex, mut overlapped, mut beside]: [Vec<KeyRange>; 4] =
+        let [mut too_complex, mut worsened, mut deepened, mut beside]: [Vec<KeyRange>; 4] =
             Default::default();
+        let states = &mut States::default();
         let mut found = BTreeMap::<Outcome, (Vec<KeyRange>, BTreeMap<_, Vec<KeyRange>>)>::new();
         for class in areas.flat_map(|it| it.classes(plane)) {
-            if *visits == 0 || plane.budget.is_spent() {
-                break;
-            }
             let own = own_ranges(plane, class.dest).into_iter();
             let own = Scope::from_iter(own.flat_map(|it| part.within(it)));
-            walked.extend(own.ranges());
             // What is excused in a removed VRF waits for that to be back.
             if own.ranges().is_empty() || !plane.network().has_vrf(class.dest.vrf) {
                 continue;
             }
             let outcomes = walker.within_limits(plane, |walker| {
-                let mut outcomes = self.in_class(walker, (&class, &own), visits);
+                let mut outcomes = self.in_class(walker, (&class, &own), states);
                 let in_matches = |(outcome, set)| {
                     Some((outcome, matches_of(&mut walker.bdd, set, class.dest.prefix)?))
                 };
@@ -158,12 +162,14 @@ impl<E: Excused> Walk<'_, E> {
                     outcomes,
                 ))
             });
-            let Some((outcomes, Outcomes { is_overlapped, is_beside_a_mistake, .. })) = outcomes
+            let Some((outcomes, Outcomes { is_worsened, is_deepened, is_beside_a_mistake, .. })) =
+                outcomes
             else {
                 too_complex.extend(own.ranges());
                 continue;
             };
-            overlapped.extend(own.ranges().iter().filter(|_| is_overlapped));
+            worsened.extend(own.ranges().iter().filter(|_| is_worsened));
+            deepened.extend(own.ranges().iter().filter(|_| is_deepened));
             beside.extend(own.ranges().iter().filter(|_| is_beside_a_mistake));
             let key = |&dst: &u128| Key { dst, ..class.dest.first() };
             for (outcome, matches) in outcomes {
@@ -175,14 +181,13 @@ impl<E: Excused> Walk<'_, E> {
                 }
             }
         }
-        let [walked, too_complex, overlapped, beside_a_mistake] =
-            [walked, too_complex, overlapped, beside].map(Scope::from_iter);
-        let left = without(&part, &walked);
+        let [too_complex, worsened, deepened, beside_a_mistake] =
+            [too_complex, worsened, deepened, beside].map(Scope::from_iter);
         let mut carried = Carried {
             touched,
-            left,
             too_complex,
-            overlapped,
+            worsened,
+            deepened,
             beside_a_mistake,
             ..Carried::default()
         };
@@ -193,6 +198,7 @@ impl<E: Excused> Walk<'_, E> {
                 Outcome::Shrunk(at) => {
                     _ = carried.shrunk.insert(at, (Scope::from_iter(classes), extent))
                 }
+                Outcome::Lapsed(at) => _ = carried.lapsed.insert(at, extent),
                 Outcome::Heir(at, causes) => _ = carried.heirs.insert((at, causes), extent),
                 Outcome::Brought(causes) => _ = carried.brought.insert(causes, extent),
             }
@@ -204,7 +210,7 @@ impl<E: Excused> Walk<'_, E> {
         &self,
         walker: &mut Walker,
         (class, own): (&Class, &Scope),
-        visits: &mut usize,
+        states: &mut States,
     ) -> Outcomes {
         let excused = self
             .carry
@@ -222,53 +228,73 @@ impl<E: Excused> Walk<'_, E> {
                 _ => _ = topics.insert((*kind, None)),
             }
         }
-        topics.retain(|it| self.carry.only.is_none_or(|own| own.topic() == *it));
-        if topics.is_empty() {
-            return Outcomes::default();
+        let (intents, others): (Vec<_>, Vec<_>) = topics.into_iter().partition(|it| it.1.is_some());
+        let mut outcomes = Outcomes::default();
+        if !others.is_empty() {
+            let (work, all) = ((class, &excused[..], &others[..]), class.plane.tables.switch_ids());
+            outcomes = (self.nearby(walker, work, own, states))
+                .or_else(|| self.walk(walker, work, &Vec::from_iter(all), |_, _| true))
+                .expect("any root will do");
         }
-        let (switches, mut outcomes) = (self.starts(walker, class), Outcomes::default());
-        let comparison = Comparison::new(walker, class, &switches);
-        let work = switches.len()
-            + comparison.sides.before.graph.len()
-            + comparison.sides.after.graph.len();
-        *visits = visits.saturating_sub(work.max(1));
-        for topic in topics {
-            let own = excused.iter().filter(|it| self.carry.excuses[it.0].site().topic() == topic);
-            let [before, after] =
-                Side::BOTH.map(|side| Roots::new(walker, (&comparison, side), topic));
-            let case = Case {
-                carry: self.carry,
-                shutting: &self.shutting,
-                comparison: &comparison,
-                topic,
-                excused: own.copied().collect(),
-            };
-            case.decide(walker, [&before, &after], &mut outcomes);
+        // An intent names its own entries.
+        if !intents.is_empty() && self.carry.may_break_intents {
+            let comparison = Comparison::new(walker, class, &[]);
+            for topic in intents {
+                let [before, after] =
+                    Side::BOTH.map(|side| Roots::new(walker, (&comparison, side), topic));
+                self.case(&comparison, topic, &excused).decide(
+                    walker,
+                    [&before, &after],
+                    &mut outcomes,
+                );
+            }
         }
         outcomes
     }
 
-    /// The switches whose starts matter.
-    fn starts(&self, walker: &mut Walker, class: &Class) -> Vec<SwitchId> {
-        let Some(Site::Loss(name) | Site::Deny(name)) = self.carry.only else {
-            return class.plane.tables.switch_ids().collect();
-        };
-        // The search follows only the class's own routes, but rewritten packets may come to the site by others.
-        let mut ends = rewriters(class);
-        let site = class.plane.network().switch_id(name).filter(|it| !ends.contains(it));
-        ends.extend(site);
-        let mut upstream = Upstream::of(&ends);
-        upstream.extend(walker, class, usize::MAX - 1);
-        upstream.switches
+    /// From the starts of some switches. `None` if that meets a root which doesn't fit.
+    fn walk(
+        &self,
+        walker: &mut Walker,
+        (class, excused, topics): Work,
+        switches: &[SwitchId],
+        fits: impl Fn(Side, &Root) -> bool,
+    ) -> Option<Outcomes> {
+        let (comparison, mut outcomes) =
+            (Comparison::new(walker, class, switches), Outcomes::default());
+        for &topic in topics {
+            let roots @ [before, after] =
+                &Side::BOTH.map(|side| Roots::new(walker, (&comparison, side), topic));
+            zip(Side::BOTH, roots)
+                .all(|(side, own)| own.all.iter().all(|it| fits(side, it)))
+                .then_some(())?;
+            self.case(&comparison, topic, excused).decide(walker, [before, after], &mut outcomes);
+        }
+        Some(outcomes)
+    }
+
+    fn case<'a>(
+        &'a self,
+        comparison: &'a Comparison,
+        topic: Topic<'a>,
+        excused: &[(usize, Set)],
+    ) -> Case<'a, E> {
+        let own = excused.iter().filter(|it| self.carry.excuses[it.0].site().topic() == topic);
+        let (carry, shutting) = (self.carry, &self.shutting);
+        Case { carry, shutting, comparison, topic, excused: own.copied().collect() }
     }
 }
+
+type Topic<'a> = (Kind, Option<&'a Name>);
+/// A class, the headers of the excuses by their indices, and the topics to decide.
+type Work<'a> = (&'a Class<'a>, &'a [(usize, Set)], &'a [Topic<'a>]);
 
 /// One topic in one class.
 struct Case<'a, E> {
     carry: &'a Carry<'a, E>,
     shutting: &'a BTreeSet<SwitchId>,
     comparison: &'a Comparison<'a>,
-    topic: (Kind, Option<&'a Name>),
+    topic: Topic<'a>,
     /// The headers of the excuses, by their indices.
     excused: Vec<(usize, Set)>,
 }
@@ -285,6 +311,8 @@ struct Standing<'a> {
     brought: Set,
     /// It has a part in a finding that wasn't meant.
     tainted: Set,
+    /// It has a part in a new finding.
+    fresh: Set,
 }
 
 impl<E: Excused> Case<'_, E> {
@@ -321,15 +349,18 @@ impl<E: Excused> Case<'_, E> {
             });
         let failing = Vec::from_iter(failing);
         let mistaken = bdd.union(&failing);
+        let unsettled = self.unsettled(bdd, after, &failing);
         let failing = after.findings(bdd, &failing);
-        for (mark, &set) in &failing {
+        let (mut overlapped, open) = (Set::NONE, by_site(bdd, after, &unsettled));
+        for (mark, &set) in &after.findings(bdd, &unsettled) {
             let taken_over = bdd.and(set, get(&meant, mark));
-            outcomes.is_overlapped |= !bdd.minus(taken_over, get(&unmeant, mark)).is_empty();
+            bdd.grow_by_excess(&mut overlapped, taken_over, get(&unmeant, mark));
         }
+        let fresh = bdd.union(&Vec::from_iter(sites.values().map(|it| it.fresh)));
+        outcomes.is_worsened |= self.excused.iter().any(|it| !bdd.and(it.1, fresh).is_empty());
 
-        let (covered, is_whole) = (self.covered(bdd, |_| true), self.carry.only.is_none());
-        let is_sought = |site: &Site| self.carry.only.is_none_or(|it| it == site);
-        for (site, it) in sites.iter().filter(|it| is_sought(it.0) && !it.1.brought.is_empty()) {
+        let covered = self.covered(bdd, |_| true);
+        for (site, it) in sites.iter().filter(|it| !it.1.brought.is_empty()) {
             outcomes.is_beside_a_mistake |= !bdd.and(it.brought, mistaken).is_empty();
             let spare = bdd.minus(covered, it.stands);
             outcomes.sets.push((
@@ -339,28 +370,46 @@ impl<E: Excused> Case<'_, E> {
         }
         // The stored excuses don't shrink for a VRF that comes back, whose findings are all new.
         if !self.comparison.sides.before.view.network.has_vrf(class.dest.vrf) {
-            outcomes.is_overlapped = false;
             return;
         }
         for &(index, own) in &self.excused {
             let site = self.carry.excuses[index].site();
-            if is_sought(site) && *site != Site::DeadEnd {
+            if *site != Site::DeadEnd {
                 let none = Standing::default();
                 let Standing { stands, kept, extended, brought, .. } =
                     *sites.get(site).unwrap_or(&none);
                 let fine = bdd.or(kept, extended);
                 let lost = bdd.minus(stands, fine);
                 let (left, joined) = (bdd.minus(own, lost), bdd.minus(lost, brought));
-                outcomes.is_overlapped |= !bdd.and(own, joined).is_empty();
+                let joined = bdd.and(joined, get(&open, site));
+                let joined = bdd.and(own, joined);
+                bdd.grow_by(&mut overlapped, joined);
                 let left = if bdd.and(left, stands).is_empty() { Set::NONE } else { left };
                 outcomes.sets.extend((left != own).then_some((Outcome::Shrunk(index), left)));
             }
         }
-        if is_whole {
-            self.add_heirs(bdd, before, &sites, outcomes);
-            let is_dead = |it: &Marks| get(it, &Mark::Other(Finding::DeadEnd));
-            self.follow_dead_ends(walker, before, is_dead(&failing), outcomes);
-        }
+        let lapsed =
+            self.excused.iter().map(|it| (Outcome::Lapsed(it.0), bdd.and(it.1, overlapped)));
+        outcomes.sets.extend(lapsed.filter(|it| !it.1.is_empty()));
+        self.add_heirs(bdd, before, &sites, outcomes);
+        let dead_ends = get(&failing, &Mark::Other(Finding::DeadEnd));
+        self.follow_dead_ends(walker, before, dead_ends, outcomes);
+    }
+
+    /// For each root, those of its `failing` headers that no settled excuse covers.
+    fn unsettled(&self, bdd: &mut Bdd, after: &Roots, failing: &[Set]) -> Vec<Set> {
+        let class = self.comparison.sides.after.class;
+        let part = LazyCell::new(|| Scope::from_iter(own_ranges(class.plane, class.dest)));
+        let left = |(root, &set): (&Root, &Set)| {
+            let own =
+                self.carry.settled.iter().filter(|it| {
+                    !set.is_empty() && *it.site() == root.site && it.covers(&root.cause)
+                });
+            let own =
+                class.excused_by(bdd, &Vec::from_iter(own.flat_map(|it| it.matches_in(&part))));
+            bdd.minus(set, own)
+        };
+        zip(&after.all, failing).map(left).collect()
     }
 
     fn forgive(&self, bdd: &mut Bdd, meant: &mut Marks, unmeant: &mut Marks) {
@@ -430,7 +479,8 @@ impl<E: Excused> Case<'_, E> {
         }
         let older_at = BTreeMap::from_iter(older.iter().map(|it| (&it.0.cause, it.1)));
         for (&site, it) in &mut sites {
-            (it.kept, it.tainted) = (bdd.minus(it.stands, worse[site]), tainted[site]);
+            it.kept = bdd.minus(it.stands, worse[site]);
+            (it.tainted, it.fresh) = (tainted[site], fresh[site]);
             let mut joined = Set::NONE;
             for root in &it.roots {
                 let again = bdd.and(root.stands, get(&older_at, &&root.cause));
@@ -453,7 +503,7 @@ impl<E: Excused> Case<'_, E> {
             };
             let renamed = bdd.minus(named, stood);
             let meant_by_name = bdd.or(renamed, repeated);
-            let own = bdd.or(fresh[site], meant_by_name);
+            let own = bdd.or(it.fresh, meant_by_name);
             it.brought = bdd.and(open, own);
         }
         sites
@@ -502,10 +552,13 @@ impl<E: Excused> Case<'_, E> {
         for (&site, it) in sites {
             let new = bdd.minus(it.kept, get(&stood, site));
             for &(index, own) in self.excused.iter().filter(|_| !new.is_empty()) {
-                let own = bdd.and(own, get(&stood, self.carry.excuses[index].site()));
-                let set = bdd.and(own, new);
+                let set = bdd.and(own, get(&stood, self.carry.excuses[index].site()));
+                let set = bdd.and(set, new);
                 if !set.is_empty() {
-                    outcomes.sets.push((Outcome::Heir(index, it.causes(bdd, site, set)), set));
+                    // Without the headers that never come there, it would spell out each ACL on the way.
+                    let spare = bdd.minus(own, it.stands);
+                    let heir = Outcome::Heir(index, it.causes(bdd, site, set));
+                    outcomes.sets.push((heir, bdd.or(set, spare)));
                 }
             }
         }
@@ -568,10 +621,6 @@ impl Standing<'_> {
             hides_a_mistake: !bdd.and(self.tainted, headers).is_empty(),
         }
     }
-}
-
-fn without(whole: &Scope, holes: &Scope) -> Scope {
-    whole.ranges().iter().flat_map(|&it| outside(it, holes.within(it))).collect()
 }
 
 fn get<K: Ord>(sets: &BTreeMap<K, Set>, key: &K) -> Set {

@@ -22,6 +22,9 @@ const PREFIXES: [&str; 6] = [RACKS[0], RACKS[1], VIP, TUNNELLED[0], TUNNELLED[1]
 const OTHERS: [&str; 4] = [RACKS[2], "10.1.9.0", "10.9.0.0", "8.0.0.0"];
 const LEAKED: &str = TUNNELLED[1];
 const PORTS: [u16; 3] = [0, 80, 443];
+/// Changes name one of the denied sources. Another stands for the rest.
+const NAMED_SOURCE: u32 = 1;
+const OTHER_SOURCE: u32 = 2;
 
 #[derive(Clone, Copy)]
 struct Mix {
@@ -31,10 +34,6 @@ struct Mix {
     has_a_leak: bool,
     /// The first rack denies hundreds of sources.
     has_a_blocklist: bool,
-    /// A sweep can walk only one class of each sort to tell what is excused.
-    is_starved: bool,
-    /// Nor more to tell what is owed. It then says that a page may be needless.
-    is_unsure: bool,
 }
 
 const PLAIN: Mix = Mix {
@@ -42,19 +41,16 @@ const PLAIN: Mix = Mix {
     has_uplink_shuts: false,
     has_a_leak: false,
     has_a_blocklist: false,
-    is_starved: false,
-    is_unsure: false,
 };
 const FIREWALLED: Mix = Mix { is_firewalled: true, ..PLAIN };
 const LEAKY: Mix = Mix { has_a_leak: true, has_uplink_shuts: true, ..PLAIN };
 const BLOCKLISTED: Mix = Mix { has_a_blocklist: true, ..PLAIN };
-const STARVED: Mix = Mix { has_uplink_shuts: true, is_starved: true, ..PLAIN };
+const SHUTTING: Mix = Mix { has_uplink_shuts: true, ..PLAIN };
 
 struct Trial {
     scene: Scene,
     switches: Vec<&'static str>,
     mix: Mix,
-    was_unchecked: bool,
     has_a_bridge: bool,
     stories: Stories,
     undos: Vec<Step>,
@@ -82,29 +78,27 @@ impl Trial {
             Vec::from_iter(headers.iter().filter(leaked).map(|it| Header { vrf: VrfId(1), ..*it }));
         headers.extend(blue);
         if mix.has_a_blocklist {
-            let src = blocked_source(1).parse::<Prefix>().unwrap().bits();
-            headers.extend(headers.clone().into_iter().map(|it| Header { src, ..it }));
+            let from = |it: Header| {
+                [NAMED_SOURCE, OTHER_SOURCE].map(|own| Header { src: source(own), ..it })
+            };
+            headers.extend(headers.clone().into_iter().flat_map(from));
         }
         let mut scene = fabric.scene();
         // No page depends on the faults' histories, and exact ones take most of the time.
         scene.leader.tracker.limits.whole = 0;
-        scene.leader.visits = mix.is_starved.then_some(1);
-        scene.leader.visits_for_debts = mix.is_unsure.then_some(1);
         if seed.is_multiple_of(3) {
             let intent =
                 json!({"id": "web", "must": "reach", "match": {"vrf": "default", "dst": RACKS[1]}});
             scene.world.declare(&intent);
         }
         let rewritten = [VIP, TUNNELLED[0], TUNNELLED[1]];
-        let mut stories =
+        let stories =
             Stories::new(headers.into_iter(), &scene.world.oracle, &rewritten, Some(AGGREGATE));
-        stories.is_starved = mix.is_starved;
         Self {
             stories,
             scene,
             switches: fabric.tables.iter().map(|it| it.0).collect(),
             mix,
-            was_unchecked: false,
             has_a_bridge,
             undos: Vec::new(),
             rng: StdRng::seed_from_u64(seed),
@@ -131,7 +125,7 @@ impl Trial {
                     json!({"dst": dst, "dport": dport})
                 };
                 if self.mix.has_a_blocklist && rng.random_ratio(1, 3) {
-                    own["src"] = blocked_source(1).into();
+                    own["src"] = blocked_source(NAMED_SOURCE).into();
                 }
                 filter(&own.to_string(), own, json!(["deny", "discard"].choose(rng)))
             }
@@ -225,7 +219,9 @@ impl Trial {
     /// Returns how many headers had to page, and how many to be silent although they had a finding.
     fn judge(&mut self) -> Result<[usize; 2], String> {
         self.scene.settle();
-        self.was_unchecked |= self.scene.leader.is_unchecked;
+        if self.scene.leader.is_unchecked {
+            return Err("a sweep was unsure".into());
+        }
         let mut counts = [0; 2];
         for kind in KINDS {
             let alerts = self.scene.leader.paged.values();
@@ -250,7 +246,7 @@ impl Trial {
                 counts[1] +=
                     usize::from(due == Due::No && story.findings.keys().any(|it| it.kind == kind));
             }
-            for alert in alerts.filter(|_| !(self.mix.is_unsure && self.was_unchecked)) {
+            for alert in alerts {
                 let due_of = |dst: Prefix| {
                     let own = self.stories.all.keys().filter(|it| dst.holds(it.family, it.dst));
                     // One that is wider than any route also has addresses that aren't judged.
@@ -275,6 +271,10 @@ impl Trial {
     }
 }
 
+fn source(number: u32) -> u128 {
+    blocked_source(number).parse::<Prefix>().unwrap().bits()
+}
+
 fn named(alert: &Value) -> BTreeSet<Prefix> {
     let words = alert["annotations"]["destinations"].as_str().unwrap().split([',', ' ']);
     words.filter_map(|it| it.parse().ok()).collect()
@@ -286,7 +286,8 @@ fn check(seed: u64, mix: Mix) -> Result<[usize; 2], String> {
     for _ in 0..24 {
         trial.happen();
         let cuts =
-            trial.stories.all.keys().filter(|it| it.dport == 0 && trial.rng.random_ratio(1, 10));
+            trial.stories.all.keys().filter(|it| it.dport == 0 && it.src != source(OTHER_SOURCE));
+        let cuts = cuts.filter(|_| trial.rng.random_ratio(1, 10));
         trial.scene.leader.cuts = cuts.map(Key::of).collect();
         if trial.rng.random_bool(chance) {
             let [due, meant] = trial.judge().map_err(|it| format!("seed {seed}: {it}"))?;
@@ -297,14 +298,9 @@ fn check(seed: u64, mix: Mix) -> Result<[usize; 2], String> {
 }
 
 fn check_all(mix: Mix) {
-    check_all_but(mix, &[]);
-}
-
-/// Each seed that is left out has an expected failure of its own.
-fn check_all_but(mix: Mix, known: &[u64]) {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let seeds = number("HOPCHECK_FIRST_SEED", 0)..number("HOPCHECK_SEEDS", 90);
-    let results = Vec::from_iter(seeds.filter(|it| !known.contains(it)).map(|it| check(it, mix)));
+    let results = Vec::from_iter(seeds.map(|it| check(it, mix)));
     let wrong = Vec::from_iter(results.iter().filter_map(|it| it.clone().err()));
     assert!(wrong.is_empty(), "{} histories are wrong:\n{}", wrong.len(), wrong.join("\n"));
     let [due, meant] = [0, 1].map(|at| results.iter().flatten().map(|it| it[at]).sum::<usize>());
@@ -323,7 +319,7 @@ fn so_it_is_beside_a_rack_that_admits_only_its_uplinks() {
 
 #[test]
 fn so_it_is_when_uplinks_are_shut() {
-    check_all(Mix { has_uplink_shuts: true, ..PLAIN });
+    check_all(SHUTTING);
 }
 
 #[test]
@@ -338,22 +334,7 @@ fn so_it_is_with_a_leak() {
 
 #[test]
 fn so_it_is_with_hundreds_of_denied_sources() {
-    check_all_but(BLOCKLISTED, &[0]);
-}
-
-#[test]
-fn so_it_is_with_tiny_budgets() {
-    check_all(STARVED);
-}
-
-#[test]
-fn so_it_is_with_all_of_that() {
-    check_all(Mix { has_uplink_shuts: true, is_starved: true, ..FIREWALLED });
-}
-
-#[test]
-fn every_outage_pages_although_sweeps_cannot_tell_what_is_owed() {
-    check_all(Mix { has_uplink_shuts: true, is_starved: true, is_unsure: true, ..FIREWALLED });
+    check_all(BLOCKLISTED);
 }
 
 #[test]
@@ -397,95 +378,94 @@ fn a_rewritten_address_pages_beside_a_firewalled_rack() {
 }
 
 #[test]
+fn a_finding_that_returns_during_a_mistake_of_another_kind_pages() {
+    check(100098, LEAKY).unwrap();
+    check(100089, Mix { is_firewalled: true, ..SHUTTING }).unwrap();
+    for (seed, mix) in
+        [(901497, FIREWALLED), (901531, FIREWALLED), (900186, LEAKY), (900219, LEAKY)]
+    {
+        check(seed, mix).unwrap();
+    }
+}
+
+#[test]
+fn so_does_one_that_was_expected_beside_a_mistake_which_is_over() {
+    check(900404, LEAKY).unwrap();
+}
+
+#[test]
+fn a_translated_address_that_only_warns_is_critical_once_it_is_owed_again() {
+    check(0, BLOCKLISTED).unwrap();
+}
+
+#[test]
+fn a_root_cause_that_two_alerts_had_pages_for_what_is_left_outside_both() {
+    check(100_197, Mix { has_uplink_shuts: true, ..FIREWALLED }).unwrap();
+}
+
+#[test]
+fn a_default_route_in_one_vrf_does_not_stand_for_a_rack_in_another() {
+    check(900_274, LEAKY).unwrap();
+}
+
+#[test]
+fn an_alert_that_takes_over_a_debt_names_all_of_it() {
+    check(770_107, PLAIN).unwrap();
+}
+
+#[test]
 fn a_port_that_was_retired_is_no_part_of_a_later_outage() {
     check(13073, LEAKY).unwrap();
 }
 
 #[test]
-fn an_expected_shut_past_the_budget_hides_no_later_outage() {
-    check(17171, Mix { has_uplink_shuts: true, is_starved: true, is_unsure: true, ..FIREWALLED })
-        .unwrap();
+fn an_expected_shut_hides_no_later_outage() {
+    check(17171, Mix { is_firewalled: true, ..SHUTTING }).unwrap();
 }
 
 #[test]
 fn a_port_that_was_always_denied_is_no_part_of_the_outage_of_a_translated_address() {
-    check(40548, Mix { is_firewalled: true, ..STARVED }).unwrap();
+    check(40548, Mix { is_firewalled: true, ..SHUTTING }).unwrap();
 }
 
 #[test]
-fn tunnelled_packets_that_are_steered_into_an_expected_fault_page_past_the_budget() {
-    check(17267, Mix { is_firewalled: true, ..STARVED }).unwrap();
+fn tunnelled_packets_that_are_steered_into_an_expected_fault_page() {
+    check(17267, Mix { is_firewalled: true, ..SHUTTING }).unwrap();
 }
 
-/// In this and the next five, a mistake has ended and no sweep has seen that yet.
+/// In each a mistake has ended, and no sweep has seen that.
 #[test]
-#[should_panic = "the black_hole of 10.1.2.0:0 is silent"]
-fn known_issue_a_dead_end_that_returns_as_it_was_expected_should_page() {
-    check(50486, LEAKY).unwrap();
-}
-
-#[test]
-#[should_panic = "the black_hole of 10.1.1.0:0 is silent"]
-fn known_issue_so_should_the_loss_of_an_entry() {
-    check(50648, LEAKY).unwrap();
-}
-
-#[test]
-#[should_panic = "the black_hole of 10.1.2.0:80 is silent"]
-fn known_issue_so_should_that_of_one_port() {
-    check(14570, FIREWALLED).unwrap();
+fn a_finding_that_returns_as_it_was_expected_pages() {
+    for seed in [50486, 50648, 12950, 12406] {
+        check(seed, LEAKY).unwrap();
+    }
+    for seed in [14570, 14085] {
+        check(seed, FIREWALLED).unwrap();
+    }
 }
 
 #[test]
-#[should_panic = "the black_hole of 203.0.113.7:0 is silent"]
-fn known_issue_so_should_that_of_a_translated_address() {
-    check(12950, LEAKY).unwrap();
+fn an_expected_loss_that_cuts_off_pages_beside_a_loop() {
+    check(40648, Mix { is_firewalled: true, ..SHUTTING }).unwrap();
 }
 
 #[test]
-#[should_panic = "the loop of 203.0.113.7:0 is silent"]
-fn known_issue_so_should_a_loop() {
-    check(12406, LEAKY).unwrap();
+fn a_translated_address_is_silent_after_a_mistake() {
+    check(30515, SHUTTING).unwrap();
 }
 
 #[test]
-#[should_panic = "the intent of 10.1.2.0:0 is silent"]
-fn known_issue_so_should_a_broken_intent() {
-    check(14085, FIREWALLED).unwrap();
-}
-
-#[test]
-#[should_panic = "the black_hole of 203.0.113.7:443 is silent"]
-fn known_issue_an_expected_loss_that_cuts_off_should_page_beside_a_loop_past_the_budget() {
-    check(40648, Mix { is_firewalled: true, ..STARVED }).unwrap();
-}
-
-#[test]
-#[should_panic = "a needless page, of {No: 203.0.113.7/32}"]
-fn known_issue_a_translated_address_should_be_silent_after_a_mistake_past_the_budget() {
-    check(30515, STARVED).unwrap();
-}
-
-#[test]
-#[should_panic = "a needless page, of {Mild: 203.0.113.7/32}"]
-fn known_issue_a_port_that_never_worked_should_only_warn_beside_an_outage() {
+fn a_port_that_never_worked_only_warns_beside_an_outage() {
     check(14563, FIREWALLED).unwrap();
+    check(921_535, Mix { has_uplink_shuts: true, ..FIREWALLED }).unwrap();
 }
 
 #[test]
-#[should_panic = "a needless page, of {No: 10.1.2.0/24}"]
-fn known_issue_an_expected_inconsistency_should_be_silent_after_mistakes() {
+fn an_inconsistency_that_ends_for_one_denied_source_warns_for_the_others() {
     check(16023, BLOCKLISTED).unwrap();
 }
 
 #[test]
-#[should_panic = "the black_hole of 10.1.2.0:80 is silent"]
-fn known_issue_a_loss_that_moves_into_an_expected_fault_should_page_past_the_budget() {
-    check(263, STARVED).unwrap();
-}
-
-#[test]
-#[should_panic = "the black_hole of 203.0.113.7:0 is silent"]
-fn known_issue_a_translated_address_that_only_warns_should_be_critical_in_a_later_outage() {
-    check(0, BLOCKLISTED).unwrap();
+fn a_loss_that_moves_into_an_expected_fault_pages() {
+    check(263, SHUTTING).unwrap();
 }
