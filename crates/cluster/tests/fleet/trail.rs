@@ -189,7 +189,7 @@ fn nor_does_a_fork_that_proves_afresh_and_takes_the_engines_place() {
                 let is_rewrite = seed % 2 == 1 && world.rng.random_bool(0.01);
                 let change =
                     if is_rewrite { rewrite(&mut world, &mut ring) } else { ring.change_among(64) };
-                if seed % 3 == 0 && world.rng.random_bool(0.3) {
+                if seed % 3 == 0 && change.switch.0 < 2 {
                     let expect = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent]
                         .map(|kind| Expect { kind, matching: Match::ANY, intent: None });
                     world.submit_if_safe(Change { expect: expect.into(), ..change });
