@@ -54,3 +54,18 @@ fn a_roll_out_and_its_audit_copy_no_list_of_marks_for_each_switch() {
     assert!(audit.faults.is_empty() && audit.too_complex.is_empty());
     assert_the_process_stayed_small();
 }
+
+#[test]
+fn a_new_exit_for_many_hosts_has_one_mark() {
+    let mut case = fabric(2, 1, 1);
+    add(&mut case, "leaf0", (0..5000).map(|it| route(&subnet(it), out("h"))));
+    add(&mut case, "spine0", [route("11.0.0.0/8", out("leaf0"))]);
+    add(&mut case, "leaf1", [route("11.0.0.0/8", out("spine0"))]);
+    let deny = |it: usize| filter(&format!("f{it}"), 9, json!({"dport": 2 * it}), json!("deny"));
+    add(&mut case, "leaf1", (0..20).map(|it| with(with(deny(it), "stage", "out"), "ports", ["g"])));
+    let mut engine = loaded(&case);
+    let marks = engine.proof_size().0;
+    let judgement = engine.judge(&change(&case, "leaf1", [route("11.0.0.0/8", out("g"))]).into());
+    assert!(judgement.is_safe(), "{judgement:?}");
+    assert!(engine.proof_size().0 <= marks + 2, "{marks}, then {:?}", engine.proof_size());
+}
