@@ -371,6 +371,11 @@ fn but_only_warns_once_its_dead_end_is_gone_if_it_was_retired() {
 }
 
 #[test]
+fn a_retired_address_that_is_translated_anew_may_warn_of_its_dead_target() {
+    check(920841, FIREWALLED).unwrap();
+}
+
+#[test]
 fn a_rewritten_address_pages_beside_a_firewalled_rack() {
     for seed in [143, 273, 291, 471, 693, 737, 883] {
         check(seed, FIREWALLED).unwrap();

@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_model::{Edit, End, Expect, Header, Key, Kind, Op, Prefix, Row, Step, SwitchId};
+use hopcheck_model::{
+    Action, Edit, End, Expect, Header, Key, Kind, Op, Prefix, Row, Step, SwitchId,
+};
 use hopcheck_oracle::{Finding, Oracle};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +28,7 @@ pub struct Story {
     pub findings: BTreeMap<Finding, Due>,
     pub is_delivered: bool,
     lacks_a_route: bool,
+    is_routed_nowhere: bool,
     pub owed: Due,
     /// Those that were expected and have ended, for as long as the header has had an unexpected one of their
     /// kind, and an expected change to it stands.
@@ -95,9 +98,15 @@ impl Stories {
             // A missing route is meant only while it counts, so a prefix that comes back may begin afresh.
             let is_back =
                 story.lacks_a_route && is_delivered && were_delivered.last() == Some(&false);
+            // A translation of an address that no switch had is a new one, which warns of a dead target.
+            let is_new = story.is_routed_nowhere
+                && translates(step, header)
+                && !step.expectations().any(|it| it.matching.holds(header));
             for (finding, due) in &mut story.findings {
                 if is_taken_back || is_back && finding.kind == Kind::BlackHole {
                     *due = Due::Either.max(*due);
+                } else if is_new && finding.kind == Kind::BlackHole {
+                    *due = Due::Mild.max(*due);
                 }
             }
             if is_taken_back && !is_delivered {
@@ -111,6 +120,8 @@ impl Stories {
             let kinds = BTreeSet::from_iter(mistakes.map(|it| it.0.kind));
             story.hidden.retain(|it| stands && kinds.contains(&it.kind));
             story.lacks_a_route = ends.iter().any(|it| it.1 == End::NoRoute);
+            story.is_routed_nowhere =
+                oracle.network().switches().all(|it| oracle.route_of(it.0, header).is_none());
         }
         // An address that is no longer delivered at all is owed, even if it is only denied.
         let used = self.all.iter().filter(|it| it.1.is_delivered).map(|it| Key::of(it.0));
@@ -138,6 +149,13 @@ impl Stories {
             false => self.all[header].due(kind),
         }
     }
+}
+
+fn translates(step: &Step, header: &Header) -> bool {
+    step.ops().any(|(_, op)| {
+        matches!(op, Op::SetRoute { vrf, dst, action: Action::Rewrite(own) }
+            if own.set.dst.is_some() && *vrf == header.vrf && dst.holds(header.family, header.dst))
+    })
 }
 
 fn writes_of(step: &Step) -> Vec<Write> {
