@@ -39,6 +39,13 @@ fn a_roll_out_and_its_audit_copy_no_list_of_marks_for_each_switch() {
     let mut case = fabric(3000, 2, 1);
     let deny = |it| filter(&format!("block{it}"), 9, json!({"dst": subnet(it)}), json!("deny"));
     (0..3000).for_each(|it| add(&mut case, &format!("leaf{it}"), (0..20).map(deny)));
+    // Only leaves that relay share a zone.
+    let relayed = |it: usize| format!("9.{}.{}.0/24", it / 256, it % 256);
+    add(&mut case, "spine1", [route("9.0.0.0/8", json!("deliver"))]);
+    for (it, leaf) in (0..3000).map(|it| (it, format!("leaf{it}"))) {
+        add(&mut case, "spine0", [route(&relayed(it), out(&leaf))]);
+        add(&mut case, &leaf, [route("9.0.0.0/8", out("spine1"))]);
+    }
     let mut engine = loaded(&case);
     let mut snapshots = VecDeque::new();
     for leaf in 1500..3000 {

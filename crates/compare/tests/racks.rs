@@ -1,0 +1,89 @@
+//! Racks with ACLs of their own leave no marks where there is no fault.
+
+mod fabric;
+
+use hopcheck_compare::Case;
+use serde_json::{Value, json};
+
+use self::fabric::{add, change, fabric, filter, loaded, out, route, subnet, with};
+
+const RACKS: usize = 8;
+const UPLINKS: [&str; 2] = ["spine0", "spine1"];
+
+fn on_uplinks(id: &str, priority: usize, matching: Value, action: &str) -> Value {
+    with(filter(id, priority, matching, json!(action)), "ports", UPLINKS)
+}
+
+fn marks(case: &Case) -> usize {
+    loaded(case).proof_size().0
+}
+
+/// The marks of the fabric itself: its null routes.
+fn bare_marks() -> usize {
+    marks(&fabric(RACKS, 2, 1))
+}
+
+#[test]
+fn racks_that_look_alike_are_edited_one_by_one() {
+    let mut case = fabric(RACKS, 2, 1);
+    let deny = |it| on_uplinks(&format!("block{it}"), 9, json!({"src": subnet(it)}), "deny");
+    (0..RACKS).for_each(|it| add(&mut case, &format!("leaf{it}"), (0..20).map(deny)));
+    let mut engine = loaded(&case);
+    for rack in 0..RACKS {
+        let step = change(&case, &format!("leaf{rack}"), [deny(20 + rack)]).into();
+        assert!(engine.judge(&step).is_safe());
+    }
+    assert_eq!(engine.proof_size().0, bare_marks());
+}
+
+#[test]
+fn a_short_acl_that_names_its_own_rack_has_no_mark() {
+    let mut case = fabric(RACKS, 2, 1);
+    for (rack, (stage, field)) in
+        (0..RACKS).flat_map(|it| [(it, ("in", "dst")), (it, ("out", "src"))])
+    {
+        let own = json!({field: format!("10.0.{rack}.0/24")});
+        // Each uplink has its own copy.
+        for port in UPLINKS {
+            let acl = [("own", 9, own.clone(), "permit"), ("rest", 1, json!({}), "deny")];
+            let acl = acl.map(|(id, priority, matching, action)| {
+                let op = filter(&format!("{id}-{stage}-{port}"), priority, matching, json!(action));
+                with(with(op, "ports", [port]), "stage", stage)
+            });
+            add(&mut case, &format!("leaf{rack}"), acl);
+        }
+    }
+    assert_eq!(marks(&case), bare_marks());
+}
+
+#[test]
+fn borders_with_one_null_route_share_a_zone() {
+    let mut case = fabric(RACKS, 2, 1);
+    for border in ["leaf0", "leaf1"] {
+        let deny = |it| on_uplinks(&format!("block{it}"), 9, json!({"src": subnet(it)}), "deny");
+        add(&mut case, border, [route("20.0.0.0/8", json!("discard"))]);
+        add(&mut case, border, (0..20).map(deny));
+    }
+    for spine in UPLINKS {
+        add(&mut case, spine, [route("20.0.0.0/8", json!({"ports": ["leaf0", "leaf1"]}))]);
+    }
+    assert_eq!(marks(&case), bare_marks() + 2);
+}
+
+#[test]
+fn exits_that_differ_only_below_a_permit_have_no_mark() {
+    let mut case = fabric(RACKS, 2, 1);
+    let anycast = || (0..100).map(|it| format!("10.1.{it}.0/24"));
+    for (rack, port) in [("leaf0", 22), ("leaf1", 23)] {
+        add(&mut case, rack, anycast().map(|it| route(&it, out("h"))));
+        let acl = [
+            filter("anycast", 9, json!({"dst": "10.1.0.0/16"}), json!("permit")),
+            filter("own", 1, json!({"proto": 6, "dport": port}), json!("deny")),
+        ];
+        add(&mut case, rack, acl.map(|it| with(with(it, "ports", ["h"]), "stage", "out")));
+    }
+    for spine in UPLINKS {
+        add(&mut case, spine, anycast().map(|it| route(&it, json!({"ports": ["leaf0", "leaf1"]}))));
+    }
+    assert_eq!(marks(&case), bare_marks());
+}
