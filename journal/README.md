@@ -16,6 +16,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [hangs-and-slowness](hangs-and-slowness.md): which known stalls are hangs, and memory under churn.
 - [snapshots](snapshots.md): slow steps are checked on copy-on-write snapshots.
 - [many-filters](many-filters.md): what made networks with many ACLs slow, and what still does.
+- [ordinary-networks](ordinary-networks.md): racks with ACL templates, and marks that were no fault.
 - [tunnels](tunnels.md), [rewrites-in-the-proof](rewrites-in-the-proof.md): what a rewrite means, and how it is checked.
 - [intents](intents.md), [moved](moved.md): which classes an intent has to look at.
 - [unmodelled-and-shards](unmodelled-and-shards.md), [sifting-for-unmodelled-rules](sifting-for-unmodelled-rules.md): doubts that don't depend on sharding.

@@ -1,0 +1,24 @@
+# Ordinary networks
+
+The engine kept 100 ms on the fabrics that it was tuned to, and failed on a calm day on plain data centres whose racks have ACL templates.
+The generators were written by models that hadn't read the engine. Figures are `replay`'s CPU time on a busy machine, for 600 switches and 20,000 changes a second, in single runs.
+
+## Racks shared zones by luck, or had none
+
+Two faults gave marks where there was no fault:
+
+- A shard lacks the entries that name other shards' prefixes, so racks looked alike and shared a zone. A roll-out then marked rack after rack.
+- A list of permits with one final deny counted as short. If it named its own rack it had no twin, so it got no zone, and its final deny was a mark on every header.
+
+An ACL on all the links of a switch that relays nothing lies between no two paths. It now gets a zone of its own, whatever it looks like. Any sorting into zones is sound, so this needs no new argument.
+
+Two exits' differences are kept for a whole VRF, and were then cut to each prefix, though a permit above them might settle that prefix. They are now compared again inside it.
+
+| | marks at the load | cores | after: marks | cores |
+|---|---|---|---|---|
+| An eBGP region, 1 shard | 16 | 1.4 | 16 | 0.8 |
+| The same, 4 shards | 28,076 | 72 | 28 | 1.0 |
+| The same, 15 shards | | | 72 | 1.3 |
+| Leaf-spine sites, 1 shard | 6,946 | 52 | 140 | 0.18 |
+
+The marks that are left are the null routes. `larkspur`, `mesh`, `acl-tiers` and `firewalled` load with the same marks as before, at a tenth of their size.
