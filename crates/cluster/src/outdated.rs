@@ -64,7 +64,7 @@ pub fn outdated(
         rules.extend(of_routes.filter(|it| within.can_match(&it.matching)));
         (switch, rules)
     });
-    Ok(broken.filter(|it| !it.1.is_empty()).collect())
+    crate::subnets::with_missing_routes(broken.collect(), (cut, within), &all)
 }
 
 /// A switch's ports that are down, and its premises.

@@ -3,9 +3,11 @@
 //! The tables lack those routes until someone sets them. An unmodelled rule in their place would make
 //! every opening `unknown`, and the agent's report of it too.
 
+use std::collections::BTreeSet;
+
 use hopcheck_model::{Action, Expect, Judgement, KeyRange, Kind, Match, Op, PortSet, PortState};
 use hopcheck_model::{Family, Prefix, Reason, Routing, Scope, Step, SwitchId, TO, VrfId, Written};
-use hopcheck_model::{Key, Target, Violation};
+use hopcheck_model::{Key, Target, Unmodelled, Violation};
 
 use crate::by_hand::{End, Supposition, add, doubt, writes};
 use crate::store::{Dest, Plane};
@@ -43,13 +45,42 @@ impl Difference {
 }
 
 impl Engine {
+    /// The rules that stand for those routes in the scope, for what takes the tables just as they are.
+    pub fn missing_routes(&self) -> Vec<(SwitchId, Unmodelled)> {
+        let (plane, mut rules) = (&self.plane, Vec::new());
+        for (switch, port) in plane.outdated.opened_ports() {
+            let route = |(vrf, prefix)| plane.known_route(switch, Dest { vrf, prefix });
+            let all = plane.outdated.interfaces(switch);
+            let own = all.iter().filter(|it| it.name == port);
+            let missing = own.flat_map(|it| it.missing_routes(plane.network(), route));
+            let held = missing.filter(|it| self.scope().can_match(&it.matching));
+            rules.extend(held.map(|it| (switch, it)));
+        }
+        rules
+    }
+
+    pub(crate) fn switches_that_only_lack_routes(&self) -> usize {
+        let lacking = self.missing_routes().into_iter().map(|it| it.0);
+        BTreeSet::from_iter(lacking.filter(|&it| !self.plane.unmodelled.has(it))).len()
+    }
+
     /// Ask before applying the step.
     pub(crate) fn difference_by_subnets(
         &mut self,
         step: &Step,
         blind: &Blind,
     ) -> Option<Difference> {
-        let (supposed, scope) = self.plane.suppose_subnets(step)?;
+        self.difference_within(step, blind, None)
+    }
+
+    /// Likewise, perhaps for a part of the engine's scope.
+    pub(crate) fn difference_within(
+        &mut self,
+        step: &Step,
+        blind: &Blind,
+        part: Option<&Scope>,
+    ) -> Option<Difference> {
+        let (supposed, scope) = self.plane.suppose_subnets(step, part.unwrap_or(self.scope()))?;
         let reasons = supposed.reasons.join(", ");
         let further = self.doubt_if(supposed, step, blind, Some(&scope));
         let (mut further, met) = further.unwrap_or_default();
@@ -66,8 +97,8 @@ impl Engine {
 
 impl Plane {
     /// The routes come with a port's opening, and are there before each later step. The scope has the
-    /// destinations that they bear on.
-    fn suppose_subnets(&self, step: &Step) -> Option<(Supposition, Scope)> {
+    /// destinations in `own` that they bear on.
+    fn suppose_subnets(&self, step: &Step, own: &Scope) -> Option<(Supposition, Scope)> {
         if self.outdated.has_no_premises() {
             return None;
         }
@@ -115,7 +146,6 @@ impl Plane {
         };
         let mut targets =
             self.rewrites.targets().chain(step.ops().flat_map(|it| it.1.targets()).map(|it| it.0));
-        let own = &self.tables.scope;
         let scope = match !subnets.ranges().is_empty() && targets.any(is_a_target) {
             true => own.clone(),
             false => subnets.ranges().iter().flat_map(|&it| own.within(it)).collect(),

@@ -81,12 +81,17 @@ impl Cut {
 
     /// The rules that stand for the routes which came or went with a switch's ports. Only traces meet them.
     pub fn connected_doubts(&self, switch: SwitchId) -> impl Iterator<Item = Unmodelled> {
+        let Table { premises, interfaces, down, .. } = self.table(switch);
+        self.missing_routes(switch).chain(premises.lost_addresses(&self.network, down, interfaces))
+    }
+
+    /// Those of them that came. An audit doesn't allow for these, and says so.
+    pub fn missing_routes(&self, switch: SwitchId) -> impl Iterator<Item = Unmodelled> {
         let Table { premises, routes, interfaces, down, .. } = self.table(switch);
         let route = |(vrf, dst)| Some(routes.longest(vrf, dst).filter(|it| it.0 == dst)?.1.clone());
         let opened =
             premises.opened(down).filter_map(|port| interfaces.iter().find(|it| it.name == *port));
-        let missing = opened.flat_map(move |it| it.missing_routes(&self.network, route));
-        missing.chain(premises.lost_addresses(&self.network, down, interfaces))
+        opened.flat_map(move |it| it.missing_routes(&self.network, route))
     }
 
     /// The rule for a choice of ports that has one whose far end is reported as down, while this end has

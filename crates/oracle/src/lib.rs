@@ -111,6 +111,7 @@ impl Oracle {
             let places = table.premises.keys().chain(routes.map(|it| (it.0, it.1)));
             !table.unmodelled.is_empty()
                 || self.cut.outdated(*switch, places, |_| true).next().is_some()
+                || self.cut.missing_routes(*switch).next().is_some()
         };
         let all = (0..self.cut.tables.len() as u32).map(SwitchId);
         all.map(|it| (it, self.cut.table(it))).filter(has_one).count()

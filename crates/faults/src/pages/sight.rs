@@ -223,6 +223,9 @@ impl UnmodelledRoutes {
                     .push(rule.clone());
             }
         });
+        for (switch, rule) in engine.missing_routes() {
+            all.entry(engine.network().switch_name(switch).clone()).or_default().push(rule.into());
+        }
         Self { rules: all, blank: BTreeMap::new() }
     }
 

@@ -424,3 +424,43 @@ fn a_trace_is_in_doubt_at_a_choice_whose_links_ends_disagree() {
     report("r1", "no_carrier");
     trace("10.1.2.9").exits(0);
 }
+
+/// r1's `q` is opened, and r2 sends that subnet to r1, whose tables lack the route.
+fn opened_without_its_subnet(r1_routes: &str) -> (TempDir, String) {
+    let dir = import(&[("BROADCAST", r1_routes), ("BROADCAST", "10.1.1.0/24 via 10.2.1.1 dev p")]);
+    (dir, change("r1", 1, &[set_q(true)]) + &change("r2", 1, &[route("10.2.2.0/24", &["p"])]))
+}
+
+#[test]
+fn an_audit_is_incomplete_while_an_opened_port_lacks_its_subnet() {
+    let (dir, _) = opened_without_its_subnet(BESIDE_P);
+    let (cluster, opening) = (loaded(&dir), change("r1", 1, &[set_q(true)]));
+    let subnet = change("r1", 2, &[route("10.2.2.0/24", &["q"])]);
+    let mut so_far = String::new();
+    for (line, status) in [(opening, 3), (subnet, 0)] {
+        cluster.submit(&line);
+        so_far += &line;
+        cluster.run("audit", &[], "").exits(status);
+        offline(&dir, "audit", &so_far).exits(status);
+        let args = "audit --from-scratch --network network.json --base base.jsonl -";
+        Run::new(dir.path(), &Vec::from_iter(args.split(' ')), &so_far).exits(status);
+    }
+}
+
+#[test]
+fn and_a_warning_takes_the_place_of_a_page_for_that_subnet() {
+    for r1_routes in [BESIDE_P, "10.0.0.0/14 via 10.2.1.2 dev p"] {
+        let (dir, lines) = opened_without_its_subnet(r1_routes);
+        let cluster = loaded(&dir);
+        let mut pager = crate::harness::webhook::Pager::of(&cluster, "0s");
+        cluster.submit(&lines).exits(3);
+        let warning = pager.until("firing", "HopcheckUnmodelled").to_string();
+        assert!(warning.contains("route for 10.2.2.0/24"), "{warning}");
+        let paged = |it: &String| it.contains("10.2.2.0/24");
+        assert!(!pager.fired().iter().any(paged), "{:?}", pager.fired());
+
+        // A fault that the route doesn't mend pages.
+        cluster.submit(&change("r1", 2, &[route("10.2.2.0/24", &["p"])]));
+        pager.until("firing", "packets go round");
+    }
+}

@@ -179,7 +179,7 @@ impl Interface {
     }
 
     /// The rules for those that the tables lack since it was [opened](Premises::opened). They are for
-    /// traces alone, or each opening would be `unknown`: a step is judged with the routes as well.
+    /// traces, audits and pages. A step is judged with the routes instead, or each opening would be `unknown`.
     pub fn missing_routes(
         &self,
         network: &Network,
