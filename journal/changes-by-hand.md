@@ -60,6 +60,10 @@ So the second judgement moved from the gate's path into the engine's own, `engin
 Links had been left out, and their subnets become wanted with the opening, which is a black hole at every switch with no route to them. The second judgement of an opening expects those.
 The from-scratch checker holds the same premises, and by design gives no `unknown`, so it has no second judgement.
 
+A model tester [found](finds/reopenings15/FINDS.md) that audits, pages and rewinds still took those tables at their word. A rewind now has the second judgement too.
+Audits and pages use the traces' rules, as for any unmodelled route: an audit says that it is incomplete, and a warning names the route to set.
+Auditing with the routes supposed would be exact, but a sweep's debts and a page's replays go by the steps' operations, and would disagree with it.
+
 ## Where an agent has yet to speak
 
 An agent lists no daemon's routes, so a multipath route that is only proposed looked like the daemon's. A list in the engine of the routes by hand would be wrong after each take-back, and missing in a rebuilt replica.
