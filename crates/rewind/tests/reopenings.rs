@@ -50,7 +50,7 @@ fn review(base: &[(&str, String)], reports: &[Report], task: Option<Task>) -> Ve
     for (number, (switch, op, at_ms)) in (1..).zip(reports) {
         let at_us = 1_000_000 + 1000 * at_ms;
         latest_us = at_us.max(latest_us);
-        let behind_us = (latest_us - at_us).try_into().unwrap();
+        let behind_us = latest_us - at_us;
         late.extend((at_us < latest_us).then_some(Position(number)));
         let stamp = Stamp { at_us, behind_us, timing: Timing::Reported, unchecked: false };
         history.judge(&mut engine, Position(number), &step(switch, op), Some(stamp));

@@ -16,7 +16,7 @@ An alert that fired before the opening goes on until the route is set. The warni
 
 ## What held
 
-- Random shuts, openings, `unshut` premises and routes on two imported dual-stack routers, against `check` in the true order: 210 timed reports, about half of them late. The third find was the only wrong answer.
+- Random shuts, openings, `unshut` premises and routes on two imported dual-stack routers, against `check` in the true order: 315 timed reports, about half of them late. The third find was the only wrong answer.
 - The same untimed, in four runs of 24 changes. `show` at each position had the premises of a model in the script. Dry runs agreed with `check`, also after all nodes were killed, and after a backup and a restore wherever no blind spot stood in the way.
 - 2,606 untimed changes by `submit`, through paused and killed leaders, beside timed changes of other prefixes. Each had the from-scratch checker's verdict for its cut, and there was no late line, as in 0.8.0.
 - `waited_us` dates a report and an atomic step back, and never a gated change. A negative or fractional one is refused, and the largest does no harm.
