@@ -3,61 +3,55 @@
 //! The present tables can't say which findings were meant. So a [`Lapse`] keeps the excuses as they were
 //! before the mistake, and all that has changed since is taken as one step. Whatever has no finding that
 //! wasn't meant then is excused again.
+//!
+//! That can't tell a finding that has lasted from one that has ended and come back. So a lapse is reviewed
+//! before each step that begins a finding, and lasts only for the headers that a mistake still overlaps.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 use std::slice::from_ref;
 
 use foldhash::HashSet;
-use hopcheck_engine::{Carry, Engine, Excused, Site};
-use hopcheck_model::{
-    Change, Expect, Header, KeyRange, Kind, Match, Name, Op, Position, Prefix, Reason, Scope, Seq,
-    Step, SwitchId, Tables, Violation,
-};
+use hopcheck_engine::{Carry, Engine};
+use hopcheck_model::{Change, Kind, Op, Position, Scope, Seq, Step, SwitchId, Tables};
 
-use super::excuses::{self, Excuse, Excuses, Lapse, scope_of};
+use super::excuses::{self, Excuse, Excuses, Lapse, Terms, scope_of};
 use super::ranges::{difference, intersection, union};
 use super::supply::{Source, Supplier, Unsupplied};
-use super::{Sweep, stand_in};
-use crate::probes::listed_prefixes;
-
-/// With new findings in more prefixes than this, the verdict clears none, and all are walked.
-const MOST_PREFIXES: usize = 32;
-/// Each takes three readings of its tables. The rest wait for the next sweep.
-const MOST_REVIEWS: usize = 32;
-
-/// What is left for some reviews.
-pub(super) struct Budget {
-    reviews: usize,
-    /// For walks from all starts, and from upstream of one site.
-    visits: [usize; 2],
-    pub has_given_up: bool,
-}
-
-impl Budget {
-    pub fn new(visits: [usize; 2]) -> Self {
-        Self { reviews: MOST_REVIEWS, visits, has_given_up: false }
-    }
-}
+use super::{Sweep, Verdicts};
 
 impl Excuses {
-    /// Keeps the excuses of some destinations as they were at a position, unless an earlier lapse has them.
-    pub fn lapse(&mut self, (since, excuses): (Position, &[Excuse]), part: &Scope, due: &Scope) {
-        let mut own = excuses::within(excuses, part);
-        for kept in self.lapses.iter().flat_map(|it| &it.excuses) {
-            if own.iter().any(|it| it.terms == kept.terms) {
-                excuses::remove(&mut own, &kept.scope(), |it| *it == kept.terms);
-            }
-        }
-        let part = scope_of(&own);
+    /// Keeps some excuses as they were at a position, unless an earlier lapse has them.
+    pub fn lapse(&mut self, since: Position, excuses: &[Excuse], due: &Scope) {
+        let part = self.unlapsed(excuses.to_vec());
         if !part.ranges().is_empty() {
             let (excuses, due) = (excuses::within(excuses, &part), intersection(due, &part));
             self.lapses.push(Lapse { since, edits: Vec::new(), excuses, is_forgiving: false, due });
         }
     }
 
+    /// Where the lapses lack some of these excuses.
+    fn unlapsed(&self, mut own: Vec<Excuse>) -> Scope {
+        let all = self.lapses.iter().flat_map(|it| it.excuses.iter().map(move |own| (it, own)));
+        for (lapse, kept) in all {
+            // A review finds the heirs again, and a lapse of their own would take the mistake for its start.
+            let Terms { made, change, site, .. } = &kept.terms;
+            let is_an_heir = |it: &Terms| {
+                (it.made, it.change, it.site.topic()) == (*made, *change, site.topic())
+            };
+            let alike = own.iter_mut().filter(|it| {
+                it.terms == kept.terms || !lapse.is_forgiving && is_an_heir(&it.terms)
+            });
+            for part in alike.flat_map(|it| &mut it.headers) {
+                let wider = kept.headers.iter().filter(|it| it.has_the_fields_of(part));
+                part.within = difference(&part.within, &union(wider.map(|it| &it.within)));
+            }
+        }
+        scope_of(&own)
+    }
+
     /// Keeps those that a step has just made beside a mistake. Once that is mended, more entries may come to them.
     pub fn lapse_as_made(&mut self, since: Position, part: &Scope) {
-        let made = self.current.iter().filter(|it| it.terms.made == since && !it.terms.is_wide);
+        let made = self.current.iter().filter(|it| it.terms.made == since);
         let excuses = excuses::within(&self.current, &intersection(&scope_of(made), part));
         if !excuses.is_empty() {
             self.lapses.push(Lapse {
@@ -70,76 +64,113 @@ impl Excuses {
         }
     }
 
-    /// Reviews what is due in a part, against the tables `at` a position.
+    /// The destinations for which a review can bring back every excuse of a black hole.
+    pub fn lapsed(&self) -> Scope {
+        let is_a_loss = |it: &Excuse| it.terms.site.topic().0 == Kind::BlackHole;
+        let own = self.lapses.iter().filter(|it| !it.is_forgiving).flat_map(|it| &it.excuses);
+        let all = scope_of(own.filter(|it| is_a_loss(it)));
+        let current = excuses::within(&self.current, &all).into_iter().filter(is_a_loss);
+        difference(&all, &self.unlapsed(current.collect()))
+    }
+
+    /// Where a step begins a finding that a lapse would take for its own, if its mistake has ended since its
+    /// last review. That may be so in the `part`.
+    pub fn lapses_worsened_by(
+        &self,
+        (position, step): (Position, &Step),
+        verdicts: &Verdicts,
+        (before, part): (&Engine, &Scope),
+    ) -> Scope {
+        let part = &intersection(&union(self.lapses.iter().map(|it| &it.due)), part);
+        if part.ranges().is_empty() {
+            return Scope::default();
+        }
+        let all = self.lapses.iter().flat_map(|it| excuses::within(&it.excuses, &it.due));
+        let (excuses, lapsed) = (&Vec::from_iter(all), &Scope::default());
+        let may_break_intents = verdicts.may_break_intents(position);
+        let carry = Carry {
+            excuses,
+            settled: &[],
+            expects: &[],
+            forgiving: &[],
+            part,
+            lapsed,
+            may_break_intents,
+            may_bring_dead_ends: true,
+        };
+        let carried = before.snapshot().apply_carrying(step, &carry);
+        let doubted = verdicts.is_an_alarm(position, step).then_some(&carried.too_complex);
+        union(doubted.into_iter().chain([&carried.worsened]))
+    }
+
+    /// Reviews what is due in a part, against the tables `at` a position. Says whether some class was too complex.
     pub async fn review(
         &mut self,
         sweep: &Sweep,
         source: &mut Source<'_, impl Supplier>,
         (part, at): (&Scope, Position),
-        budget: &mut Budget,
-    ) -> Result<(), Unsupplied> {
+    ) -> Result<bool, Unsupplied> {
         let is_due = |it: &mut Lapse| !intersection(&it.due, part).ranges().is_empty();
-        let due = Vec::from_iter(self.lapses.extract_if(.., is_due).take(budget.reviews));
-        budget.reviews -= due.len();
-        for mut lapse in due {
-            let part = intersection(&lapse.due, part);
-            let (engine, step) = net_change(sweep, source, &lapse, (&part, at)).await?;
-            self.current.extend(lapse.review((&engine, &step), &part, budget));
-            self.lapses.push(lapse);
+        let mut due = Vec::from_iter(self.lapses.extract_if(.., is_due));
+        let parts = Vec::from_iter(due.iter().map(|it| intersection(&it.due, part)));
+        let mut queue = VecDeque::from_iter(0..due.len());
+        let mut has_given_up = false;
+        while let Some(index) = queue.pop_front() {
+            let lapse = &mut due[index];
+            let part = intersection(&parts[index], &scope_of(&lapse.excuses));
+            if part.ranges().is_empty() {
+                continue;
+            }
+            let (engine, step) = net_change(sweep, source, lapse, (&part, at)).await?;
+            let known = self.current.clone();
+            self.current.extend(lapse.review((&engine, &step), (&part, &known), &mut has_given_up));
+            excuses::tidy(&mut self.current);
+            // Those before it may have taken what it brings back for their mistake.
+            if self.current != known {
+                let shares = |it: &usize| !intersection(&parts[*it], &part).ranges().is_empty();
+                let again = (0..index).filter(shares).filter(|it| !queue.contains(it));
+                queue.extend(Vec::from_iter(again));
+            }
         }
+        self.lapses.extend(due);
         excuses::tidy(&mut self.current);
-        Ok(())
+        Ok(has_given_up)
     }
 }
 
 impl Lapse {
-    /// Returns what holds after the step. It ends for the destinations that no mistake overlaps any more.
+    /// Returns what holds after the step. It ends for the headers that no mistake overlaps any more.
     fn review(
         &mut self,
         (engine, step): (&Engine, &Step),
-        part: &Scope,
-        budget: &mut Budget,
+        (part, settled): (&Scope, &[Excuse]),
+        has_given_up: &mut bool,
     ) -> Vec<Excuse> {
         let old = excuses::within(&self.excuses, part);
-        let (mut back, [spare, visits]) = (old.clone(), &mut budget.visits);
+        let mut back = old.clone();
         let forgiving =
             (0..old.len()).filter(|&it| self.is_forgiving && old[it].terms.made == self.since);
         let forgiving = &Vec::from_iter(forgiving);
-        let carry = Carry { excuses: &old, expects: &[], forgiving, part, only: None };
-        let mut carried = engine.snapshot().apply_carrying(step, &carry, spare);
+        let carry = Carry {
+            excuses: &old,
+            settled,
+            expects: &[],
+            forgiving,
+            part,
+            lapsed: &Scope::default(),
+            may_break_intents: true,
+            may_bring_dead_ends: true,
+        };
+        let mut carried = engine.snapshot().apply_carrying(step, &carry);
         // The mistake itself may have moved.
         carried.heirs.retain(|_, _| !self.is_forgiving);
         excuses::update(&mut back, &mut carried);
-        // Only a walk from all starts finds heirs.
-        let narrow = scope_of(old.iter().filter(|it| !it.terms.is_wide));
-        let (mut due, mut lasting) =
-            (vec![intersection(&carried.left, &narrow)], vec![carried.overlapped]);
-
-        let rest = union([&carried.left, &carried.too_complex]);
-        let (unwalked, mut cleared) = (excuses::within(&old, &rest), BTreeMap::new());
-        for site in BTreeSet::from_iter(unwalked.iter().map(Excuse::site)) {
-            let mut part = scope_of(unwalked.iter().filter(|it| it.site() == site));
-            if *site != Site::DeadEnd {
-                let cleared = cleared.entry(site.topic()).or_insert_with(|| {
-                    without_new_findings((engine, step), site.topic(), scope_of(&unwalked))
-                });
-                let carry = Carry { part: &difference(&part, cleared), only: Some(site), ..carry };
-                let mut own = engine.snapshot().apply_carrying(step, &carry, visits);
-                excuses::update(&mut back, &mut own);
-                budget.has_given_up |= !own.too_complex.ranges().is_empty();
-                part = union([&own.left, &own.too_complex]);
-                due.push(own.left);
-                lasting.push(own.overlapped);
-            }
-            excuses::remove(&mut back, &part, |it| it.site == *site);
-            lasting.push(part);
-        }
-        excuses::remove(
-            &mut self.excuses,
-            &difference(part, &union(lasting.iter().chain(&due))),
-            |_| true,
-        );
-        self.due = union(due.iter().chain([&difference(&self.due, part)]));
+        excuses::remove(&mut back, &carried.too_complex, |_| true);
+        *has_given_up |= !carried.too_complex.ranges().is_empty();
+        excuses::remove(&mut self.excuses, &difference(part, &carried.too_complex), |_| true);
+        let lapsed = carried.lapsed.into_iter();
+        self.excuses.extend(lapsed.map(|(at, extent)| Excuse::new(old[at].terms.clone(), extent)));
+        self.due = difference(&self.due, part);
         back
     }
 }
@@ -203,48 +234,4 @@ struct Difference {
 
 fn digest(switch: SwitchId, op: &Op) -> u128 {
     xxhash_rust::xxh3::xxh3_128(&postcard::to_allocvec(&(switch, op)).expect("it is plain data"))
-}
-
-/// Each witness's prefix is set aside as expected, until no other has a new finding.
-fn without_new_findings(
-    (engine, step): (&Engine, &Step),
-    topic: (Kind, Option<&Name>),
-    part: Scope,
-) -> Scope {
-    let (mut left, mut step) = (part.clone(), step.clone());
-    // A mistake counts even while nothing delivers its packets.
-    let mut after = engine.network().as_ref().clone();
-    step.edits.iter().for_each(|it| after.apply(it).expect("the log's edits were admitted"));
-    let stand_in = stand_in::wanting_all(&after, &part);
-    step.edits.extend(stand_in.edits);
-    step.changes.extend(stand_in.changes);
-    for _ in 0..MOST_PREFIXES {
-        let mut copy = engine.snapshot();
-        let judgement = copy.judge_within(&step, &part, &[]);
-        if judgement.doubt == Some(Reason::TooComplex) {
-            break;
-        }
-        // Audits take no notice of unmodelled rules, so a finding that is in doubt counts.
-        let all = judgement.violations.iter().chain(&judgement.suspected);
-        let (own, others): (Vec<_>, Vec<_>) = all.partition(|it| it.topic() == topic);
-        let is_sure = judgement.doubt.is_none();
-        if own.is_empty() || is_sure && !judgement.unexpected {
-            return left;
-        }
-        let expect = |it: &Violation, matching| Expect {
-            kind: it.kind,
-            matching,
-            intent: it.intent.clone(),
-        };
-        step.expect.extend(others.into_iter().map(|it| expect(it, Match::ANY)));
-        for witness in own {
-            let Header { vrf, family, dst, .. } =
-                witness.header.resolve(copy.network()).expect("the engine named it");
-            let named = listed_prefixes(witness).find(|it| it.holds(family, dst));
-            let prefix = named.unwrap_or(Prefix::host(family, dst));
-            left = difference(&left, &KeyRange::of(vrf, prefix).into());
-            step.expect.push(expect(witness, Match::route(vrf, prefix)));
-        }
-    }
-    Scope::default()
 }

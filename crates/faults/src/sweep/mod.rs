@@ -8,6 +8,9 @@
 //! its replica, and reads the steps between from a log node. Tables that no snapshot has come from
 //! there too, which only costs time. The leader asks and joins the answers.
 //!
+//! No budget bounds it: much work makes a sweep late, and never alters its answer. Only a class that is
+//! too complex for the engine is left in doubt.
+//!
 //! | module | job |
 //! |---|---|
 //! | `debts` | what is remembered from one sweep to the next |
@@ -18,8 +21,9 @@
 //! | `deliveries` | what of that was delivered, by the engine's word |
 //! | `owing`, `leaks` | what that leaves owed, and what retires or pays it |
 //! | `ahead` | what is owed before a sweep has said so |
+//! | `earlier_shuts` | what is owed behind the ports that were shut under an earlier release |
 //! | `expected` | the order of work for what was expected |
-//! | `expected`, `older`, `writes` | which faults each step expected, less older ones, and until when |
+//! | `excuses`, `writes` | which faults each step expected, less older ones, and until when |
 //! | `lapses` | which are expected again after a mistake has overlapped them |
 //! | `accepted` | the same, as earlier releases stored it |
 //! | `stand_in`, `audits` | the faults that stand, with what is owed counted as wanted |
@@ -33,6 +37,7 @@ mod audits;
 mod claims;
 mod debts;
 mod deliveries;
+mod earlier_shuts;
 mod excuses;
 mod expected;
 mod headers;
@@ -42,7 +47,6 @@ mod lapses;
 mod leaks;
 mod lookback;
 mod moves;
-mod older;
 mod owed;
 mod owing;
 mod ranges;
@@ -88,14 +92,10 @@ pub(crate) fn lost_by(switch: Option<&Name>) -> String {
 
 /// A sweep is told of so many witnesses, the newest. Claims and replays find what older ones show.
 const MOST_WITNESSES: usize = 10_000;
-/// The engine's visits for one sweep's replay, and again for its payments. They take some seconds.
-const MOST_VISITS: usize = 1_000_000;
 /// Verdicts are read so many positions at a time.
 const STRETCH: u64 = 16_384;
 /// A step that was placed under a waiver is logged no later than this after its end.
 const LOGGING_US: u64 = 1_000_000;
-
-const VISITS_FOR_EXCUSES: usize = 2_000_000;
 
 /// The question.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,13 +119,9 @@ pub struct Sweep {
     /// The steps that only took back changes which were never installed.
     #[serde(default)]
     pub retractions: BTreeSet<Position>,
-    /// Bounds the work on what was delivered.
-    pub most_visits: usize,
     targets: Vec<Target>,
     granted: Vec<Granted>,
     verdicts: Verdicts,
-    /// How many vertices each shard may walk to tell what is excused. The default takes some seconds.
-    pub visits_for_excuses: usize,
 }
 
 /// A waiver's entry, which the steps in `(after, through]` carry.
@@ -147,6 +143,8 @@ struct Verdicts {
     /// All that aren't safe, since the first step whose excuses have yet to be made. Each says whether
     /// all its findings are known, and expected or waived.
     alarms: Vec<(Position, bool)>,
+    /// Those of them that broke an intent, or may have.
+    breaking: Vec<Position>,
     witnesses: VecDeque<Witnessed>,
 }
 
@@ -167,14 +165,14 @@ pub struct Swept {
     /// Every root cause that stands unexcused, even if another speaks for it in `found`.
     pub standing: Vec<Fault>,
     /// Those in each of the watches.
-    pub watched: Vec<Vec<Fault>>,
+    pub watched: Vec<Watched>,
     /// Those of the lookbacks that found a fault.
     pub broken: Vec<Lookback>,
     /// The destinations that may have faults which aren't listed.
     pub too_complex: Vec<String>,
     /// Retention has dropped steps that no sweep had read. What they lost everywhere is unknown.
     pub has_gap: bool,
-    /// It took too long to work out what had been delivered, or was expected.
+    /// It was too complex to work out what had been delivered, or was expected.
     #[serde(default)]
     pub is_unsure: bool,
     /// The faults within the steps' own destinations, for root causes whose lists are cut short.
@@ -192,6 +190,18 @@ pub struct Found {
     pub is_mild: bool,
     /// No plain audit lists it, so its cause only says who lost it.
     pub is_lost_everywhere: bool,
+    /// The same root cause, among the destinations that a deny has left owed.
+    pub denied: Option<Fault>,
+    /// Further destinations of a root cause that isn't mild, which would be by themselves.
+    pub mild: Vec<String>,
+}
+
+/// The faults in one of the watches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Watched {
+    /// Without what may never have been delivered.
+    pub grave: Vec<Fault>,
+    pub all: Vec<Fault>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -224,13 +234,16 @@ impl Sweep {
             debts = Debts::default();
         }
         let oldest = ledger.oldest();
+        debts.upgrade_shuts(ledger, network, now_ms)?;
         debts.upgrade_acceptances(network);
         let has_lost_a_lapse = debts.excuses.forget_before(oldest);
         let has_gap = debts.swept < oldest;
         (debts.load, debts.swept) = (load, debts.swept.max(oldest).min(at));
         let mut verdicts = Verdicts::read(ledger, network, debts.swept, at)?;
         let read = debts.excuses.unread.iter().map(|it| it.after).fold(debts.swept, Position::min);
-        verdicts.alarms.splice(..0, Verdicts::read(ledger, network, read, debts.swept)?.alarms);
+        let earlier = Verdicts::read(ledger, network, read, debts.swept)?;
+        verdicts.alarms.splice(..0, earlier.alarms);
+        verdicts.breaking.splice(..0, earlier.breaking);
         let mut granted = Vec::new();
         for waiver in waivers_in(head).into_iter().filter(|it| !it.is_for_unmodelled) {
             match ledger.position_at(waiver.expires_us.saturating_add(LOGGING_US)) {
@@ -254,11 +267,9 @@ impl Sweep {
             watches,
             lookbacks: Vec::new(),
             retractions: BTreeSet::new(),
-            most_visits: MOST_VISITS,
             targets,
             granted,
             verdicts,
-            visits_for_excuses: VISITS_FOR_EXCUSES,
         })
     }
 
@@ -352,6 +363,14 @@ impl Verdicts {
         self.may_have_lost(position) || self.looping.binary_search(&position).is_ok()
     }
 
+    fn is_safe(&self, position: Position) -> bool {
+        self.alarms.binary_search_by_key(&position, |it| it.0).is_err()
+    }
+
+    fn may_break_intents(&self, position: Position) -> bool {
+        self.breaking.binary_search(&position).is_ok()
+    }
+
     /// Whether a step may have a new finding that it didn't expect by itself.
     fn is_an_alarm(&self, position: Position, step: &Step) -> bool {
         let own = self.alarms.binary_search_by_key(&position, |it| it.0);
@@ -373,6 +392,8 @@ impl Verdicts {
         let is_known = judgement.doubt.is_none() && judgement.suspected.is_empty();
         self.alarms.push((position, is_known && !judgement.unexpected));
         let mut all = judgement.violations.iter().chain(&judgement.suspected);
+        let is_breaking = !is_known || all.clone().any(|it| it.kind == Kind::Intent);
+        self.breaking.extend(is_breaking.then_some(position));
         self.looping.extend(all.clone().any(|it| it.kind == Kind::Loop).then_some(position));
         if judgement.doubt == Some(Reason::TooComplex) || all.any(|it| it.kind == Kind::BlackHole) {
             self.losing.push(position);
@@ -425,20 +446,45 @@ impl Swept {
             whole.debts.merge(debts);
             whole.found.extend(found);
             whole.standing.extend(standing);
-            whole.watched.iter_mut().zip(watched).for_each(|(all, own)| all.extend(own));
+            for (known, Watched { grave, all }) in whole.watched.iter_mut().zip(watched) {
+                known.grave.extend(grave);
+                known.all.extend(all);
+            }
             whole.broken.extend(broken);
             whole.too_complex.extend(too_complex);
         }
         whole.found = Found::merge(whole.found);
         whole.standing = Fault::merge(whole.standing);
-        whole.watched = whole.watched.into_iter().map(Fault::merge).collect();
+        for faults in whole.watched.iter_mut().flat_map(|it| [&mut it.grave, &mut it.all]) {
+            *faults = Fault::merge(std::mem::take(faults));
+        }
         Ok(whole)
     }
 }
 
 impl Found {
     fn new(fault: Fault, origin: Origin) -> Self {
-        Self { fault, origin, is_mild: false, is_lost_everywhere: false }
+        let (is_mild, is_lost_everywhere, denied, mild) = Default::default();
+        Self { fault, origin, is_mild, is_lost_everywhere, denied, mild }
+    }
+
+    /// With the same from a later shard.
+    fn join(mut self, mut later: Found) -> Found {
+        if self.is_mild != later.is_mild {
+            let (mut grave, mild) = if self.is_mild { (later, self) } else { (self, later) };
+            grave.mild.extend(mild.fault.witness.addresses);
+            return grave;
+        }
+        later.fault.cause.clone_from(&self.fault.cause);
+        self.fault = Fault::merge_some([self.fault, later.fault]).remove(0);
+        self.denied = Fault::merge(self.denied.into_iter().chain(later.denied)).pop();
+        self.mild.append(&mut later.mild);
+        if let (Origin::Gained(_, own), Origin::Gained(_, other)) =
+            (&mut self.origin, &later.origin)
+        {
+            *own = ranges::union([&*own, other]);
+        }
+        self
     }
 
     /// Leaves one for each root cause, for each step's debts of a kind, and for each gain's cause.
@@ -454,15 +500,7 @@ impl Found {
             };
             let key = (origin, kind, intent.cloned());
             if let Some(known) = merged.remove(&key) {
-                found.fault.cause.clone_from(&known.fault.cause);
-                found.fault = Fault::merge_some([known.fault, found.fault]).remove(0);
-                found.is_lost_everywhere = known.is_lost_everywhere;
-                found.is_mild &= known.is_mild;
-                if let (Origin::Gained(_, own), Origin::Gained(_, other)) =
-                    (&mut found.origin, &known.origin)
-                {
-                    *own = ranges::union([&*own, other]);
-                }
+                found = known.join(found);
             }
             merged.insert(key, found);
         }
