@@ -51,4 +51,4 @@ With all of that, `paging/judge.rs` ran 4,840 fresh seeds in six mixes. No findi
 |---|---|
 | 921535 and 921628, firewalled with shuts | A port of a translated address that never worked was critical, as in 14563 |
 | 922664, with a leak | No `expect` has a part. An alert named `0.0.0.0/0`, and none the rack |
-| 920841, firewalled | An address and its server's rack were withdrawn everywhere, as expected. A later change with no `expect` set the translation again, and it warned that the server has no route. That is true, and any new translation would, so the manual now says so. The judge allows it only once something is delivered |
+| 920841, firewalled | An address and its server's rack were withdrawn everywhere, as expected. A later change with no `expect` set the translation again, and it warned that the server has no route. That is true, and any new translation would, so the manual now says so. The judge [now allows it](finds/pages15/FINDS.md#the-judge) |
