@@ -57,7 +57,14 @@ impl Verdict {
         }
     }
 
-    /// The verdict in full. Not for a notice.
+    /// For a watch, where it is a notice that stands at a later position than its own.
+    pub fn encode_settling(verdict: model::Verdict, stands_at: Position) -> Self {
+        let verdict = model::Verdict { settles: true, stands_at: Some(stands_at), ..verdict };
+        let (result, position) = (Outcome::Notice.into(), Some(stands_at.0));
+        Self { result, position, ..Self::encode_verdict(0, &verdict) }
+    }
+
+    /// The verdict in full. Not for a notice, unless that `settles` one.
     pub fn decode_verdict(&self) -> serde_json::Result<model::Verdict> {
         if self.json.is_empty() && self.result() == Outcome::Safe {
             return Ok(self.plainly_safe());

@@ -20,6 +20,8 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(10);
 pub enum Watched {
     Verdict(Verdict),
     Notice(Notice),
+    /// The verdict of an earlier change, which was `owed`.
+    Settled(Verdict),
 }
 
 impl Client {
@@ -120,6 +122,7 @@ impl Client {
                 // Until the message that says how to resume, a failure would bring these again.
                 let Some(resume) = response.resume else { continue };
                 let entries = whole.drain(..).map(|entry| match entry.result() {
+                    _ if entry.settles => entry.decode_verdict().map(Watched::Settled),
                     Outcome::Notice => serde_json::from_str(&entry.json).map(Watched::Notice),
                     _ => entry.decode_verdict().map(Watched::Verdict),
                 });

@@ -22,6 +22,8 @@ pub use crate::touched::touched;
 pub use crate::undone_edits::undoing;
 
 const BUCKETS: usize = 4096;
+/// The owed steps that a leader inherits are dated in so many runs, each by its first.
+const DATED_RUNS: usize = 32;
 /// How many steps are looked through for one feed.
 const FEED_STEPS: usize = 4096;
 
@@ -29,7 +31,13 @@ const FEED_STEPS: usize = 4096;
 pub fn inheritance(ledger: &Ledger) -> Result<Inheritance, Error> {
     let (head, seqs) = ledger.head_and_cut();
     check_time_state(&head)?;
+    let (owed, mut owed_logged_us) = (ledger.owed(), Vec::new());
+    for run in owed.chunks(owed.len().div_ceil(DATED_RUNS).max(1)) {
+        owed_logged_us.extend(ledger.logged_us(run[0])?.map(|us| (run[run.len() - 1], us)));
+    }
     Ok(Inheritance {
+        owed: ledger.steps_at(&owed)?,
+        owed_logged_us,
         network: head.setup.clone().ok_or(Error::NoNetwork)?.network,
         stored_seqs: ledger.cut(head.stored)?,
         unstored: (ledger.steps(head.stored))
@@ -297,6 +305,21 @@ pub fn missed(
     found.fill_seqs(|switch| seqs.get(switch).copied().unwrap_or_default());
     let (expected, violations) = (!found.unexpected, found.violations);
     Ok(Some(Notice { late: true, seqs, violations, expected, ..about }))
+}
+
+/// For [`Output::ReadSeqs`](crate::Output::ReadSeqs).
+pub fn with_seqs(
+    ledger: &Ledger,
+    mut verdicts: Vec<(Position, Judgement)>,
+) -> Result<Vec<(Position, Judgement)>, Error> {
+    let (network, mut read) = (ledger.head().setup.ok_or(Error::NoNetwork)?.network, Ok(()));
+    for (position, judgement) in &mut verdicts {
+        judgement.fill_seqs(|name| {
+            let seq = network.past_switch_id(name).map(|it| ledger.seq_at(it, *position));
+            seq.and_then(|it| it.map_err(|error| read = Err(error)).ok()).unwrap_or_default()
+        });
+    }
+    read.map(|()| verdicts)
 }
 
 /// For [`Output::ReadFeeds`](crate::Output::ReadFeeds). Steps that are no longer retained are no

@@ -107,6 +107,8 @@ impl StoredVerdicts<'_> {
                 let unchecked = placed.stamp.is_some_and(|stamp| stamp.unchecked);
                 (placed.position, answer_of(placed.position, judgement, unchecked))
             };
+            // The leader itself answers for a step that is owed.
+            let verdicts = verdicts.filter(|it| !it.as_ref().is_ok_and(|it| it.1.is_owed()));
             self.stretch = verdicts.map(|it| it.map(answer)).collect::<Result<_, _>>()?;
         }
         Ok(self.stretch[find(&self.stretch).ok_or(Error::Interrupted)?].1.clone())

@@ -83,6 +83,8 @@ fn measure_cluster(status: &Status, readings: &mut Readings) {
     gauge("cluster_position", "The last acknowledged position", status.position.0);
     gauge("cluster_retained_from", "The oldest position retained", status.retained_from.0);
     gauge("cluster_lag", "Acknowledged steps that have no verdict yet", status.lag);
+    let owed = status.owed.map_or(0, |it| it.steps);
+    gauge("cluster_owed", "Those of them that are over a second late", owed);
     gauge("cluster_rules", "Rules, summed over the shards", status.rules);
     gauge("cluster_classes", "Classes, summed over the shards", status.classes);
     status
@@ -96,6 +98,17 @@ fn measure_cluster(status: &Status, readings: &mut Readings) {
         status.unmodelled_switches,
     );
     gauge("cluster_sources", "Switches that report their progress", status.sources);
+    let seconds = |us: u64| us as f64 / 1e6;
+    let age = status.owed.map_or(0.0, |it| seconds(it.age_us));
+    readings.gauge(
+        "cluster_owed_age_seconds",
+        "How long ago the first owed step was recorded",
+        age,
+    );
+    if let Some(us) = status.owed.map_or(Some(0), |it| it.done_in_us) {
+        let help = "When all that is owed should be settled. Absent while that isn't falling";
+        readings.gauge("cluster_owed_done_in_seconds", help, seconds(us));
+    }
     let mut count = |name, help, value: usize| readings.gauge(name, help, value);
     count("cluster_stale_switches", "Sources that are behind", status.stale.len());
     count("cluster_wrong_clocks", "Switches whose clock is wrong", status.wrong_clocks.len());

@@ -33,7 +33,8 @@ pub(crate) struct Archive {
 
 /// What retention must know of the present.
 pub(crate) struct Present {
-    pub stored: Position,
+    /// The steps after this may yet have to be judged.
+    pub settled: Position,
     /// A reader or a review needs the steps after this.
     pub held: Option<Position>,
     /// Sweeps have yet to read the steps after this.
@@ -90,11 +91,11 @@ impl Archive {
 
     fn note_delays(&mut self, present: &Present) {
         for Summary { through, elapsed_us, .. } in self.checkpoints.iter().map(|it| &it.summary) {
-            if *through > present.stored && elapsed_us + OVERDUE_US < present.elapsed_us {
+            if *through > present.settled && elapsed_us + OVERDUE_US < present.elapsed_us {
                 self.delayed.insert(*through, None);
             }
         }
-        for (_, judged_us) in self.delayed.range_mut(..=present.stored) {
+        for (_, judged_us) in self.delayed.range_mut(..=present.settled) {
             judged_us.get_or_insert(present.elapsed_us);
         }
         self.delayed.retain(|&through, _| through > self.oldest);
@@ -115,7 +116,7 @@ impl Archive {
             // A sender has as long to ask again for a verdict that was delayed.
             let judged_us = self.delayed.get(&through).copied().flatten().unwrap_or(elapsed_us);
             let judged_for_us = present.elapsed_us.saturating_sub(judged_us) + present.quiet_us;
-            let needed = through > present.stored
+            let needed = through > present.settled
                 || present.held.is_some_and(|it| through > it)
                 || Duration::from_micros(judged_for_us) < settings.rewind;
             // A checkpoint that replaces just a base's segments costs no history.

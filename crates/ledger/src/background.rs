@@ -255,7 +255,7 @@ impl Worker {
         add(&mut archive, &mut state);
         let held_from = self.ledger.held_from();
         let present = Present {
-            stored: state.head.stored,
+            settled: state.head.settled(),
             held: held_from.into_iter().chain(state.head.reviewed_from()).min(),
             swept: state.head.value(crate::ledger::SWEPT, 1),
             elapsed_us: state.clock.elapsed_us,

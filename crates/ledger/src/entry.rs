@@ -28,6 +28,9 @@ pub enum Entry {
     ///
     /// An exception may be for a step above `through`. A verdict that is stored never changes, so
     /// the first exception for a step counts, and one at or below an earlier `through` doesn't.
+    ///
+    /// But `through` may pass a step whose exception is [`Judgement::owed`]. The next exception for that step
+    /// settles it, and the ledger adds a notice that says so.
     Verdicts { through: Position, exceptions: Vec<(Position, Judgement)> },
     /// Lines for `watch`, which stand after the latest step.
     Notices(Vec<Notice>),

@@ -26,8 +26,11 @@ pub struct Head {
     pub position: Position,
     /// The latest step's stamp.
     pub last_stamp: Option<Stamp>,
-    /// Verdicts are stored up to and including this position.
+    /// Verdicts are stored up to and including this position, though some may be stored as owed.
     pub stored: Position,
+    /// The first of those. Files keep it with the others.
+    #[serde(skip)]
+    pub first_owed: Option<Position>,
     /// How many notices there have ever been.
     pub notices: u64,
     pub blobs: BTreeMap<Name, Bytes>,
@@ -36,6 +39,11 @@ pub struct Head {
 }
 
 impl Head {
+    /// Every step through here has its real verdict stored.
+    pub fn settled(&self) -> Position {
+        self.first_owed.map_or(self.stored, |it| Position(it.0 - 1))
+    }
+
     /// The format of a value that [`Entry::value`](crate::Entry::value) has set.
     pub fn version_of(&self, name: &str) -> Option<u8> {
         self.blobs.get(name)?.first().copied()
@@ -108,6 +116,7 @@ pub struct Progress {
     /// When the step at that position was logged, as [`Ledger::logged_us`](crate::Ledger::logged_us) gives it.
     pub logged_us: Option<u64>,
     pub stored: Position,
+    pub settled: Position,
     pub notices: u64,
     /// A file has failed a check. Entries are still applied, but no snapshot is taken.
     pub damaged: bool,

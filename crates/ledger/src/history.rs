@@ -56,6 +56,26 @@ pub(crate) fn steps_in(
     Ok(steps.map(|(position, (step, stamp))| Placed { position, step, stamp }).collect())
 }
 
+/// Each step's first exception, or the one that has settled that.
+fn exceptions_in(
+    pages: impl Iterator<Item = Result<Bytes, Error>>,
+    is_wanted: impl Fn(Position) -> bool,
+    keeps_owed: bool,
+) -> Result<BTreeMap<Position, Judgement>, Error> {
+    let mut exceptions = BTreeMap::<_, Judgement>::new();
+    for page in pages {
+        for record in encoded_records(&page?) {
+            let (position, record) = record?;
+            let gives_way = |earlier: &Judgement| earlier.is_owed() && !keeps_owed;
+            if is_wanted(position) && exceptions.get(&position).is_none_or(gives_way) {
+                exceptions
+                    .insert(position, postcard::from_bytes(record).map_err(Error::bad_entry)?);
+            }
+        }
+    }
+    Ok(exceptions)
+}
+
 /// The verdicts of a range of steps, read together since they share their pages.
 pub(crate) struct StoredVerdicts {
     pub first: Position,
@@ -118,10 +138,52 @@ impl Ledger {
 
     /// The steps after a position, as far as their verdicts are stored. It goes on like `steps`.
     pub fn verdicts(&self, after: Position) -> Verdicts {
-        Verdicts { ledger: self.clone(), after, page: Vec::new().into_iter() }
+        Verdicts { ledger: self.clone(), after, keeps_owed: false, page: Vec::new().into_iter() }
     }
 
-    /// The verdict of the step at a position, or `None` if it isn't stored yet.
+    /// The same, but one that was ever owed is given as that, even if it has been settled.
+    pub fn first_verdicts(&self, after: Position) -> Verdicts {
+        Verdicts { keeps_owed: true, ..self.verdicts(after) }
+    }
+
+    /// Those of the steps at these rising positions that are retained. No other is decoded.
+    pub fn steps_at(&self, mut positions: &[Position]) -> Result<Vec<Placed>, Error> {
+        let mut steps = Vec::new();
+        while let Some(&first) = positions.first() {
+            let page = match self.next_page(Position(first.0 - 1), |state| state.head.position) {
+                Err(Error::NotRetained { .. }) => None,
+                read => read?,
+            };
+            let mut reached = first;
+            for record in page.iter().flat_map(|(page, _)| encoded_records(page)) {
+                let (position, record) = record?;
+                if positions.binary_search(&position).is_ok() {
+                    let (step, stamp) = postcard::from_bytes(record).map_err(Error::bad_entry)?;
+                    steps.push(Placed { position, step, stamp });
+                }
+                reached = reached.max(position);
+            }
+            positions = &positions[positions.partition_point(|&it| it <= reached)..];
+        }
+        Ok(steps)
+    }
+
+    /// The verdicts that a notice has [`settled`](Notice::settled), less those of steps that are no longer retained.
+    pub fn settled_by(&self, notice: &Notice) -> Result<Vec<(Placed, Judgement)>, Error> {
+        let steps = self.steps_at(&notice.settled)?;
+        let (Some(first), Some(last)) = (steps.first(), steps.last()) else {
+            return Ok(Vec::new());
+        };
+        // They are logged after their steps, so retention can't have dropped them first.
+        let pages =
+            self.state().pages(Stream::Exceptions, first.position..=last.position, usize::MAX);
+        let is_wanted = |position| notice.settled.binary_search(&position).is_ok();
+        let mut verdicts = exceptions_in(pages, is_wanted, false)?;
+        let judged = |it: Placed| verdicts.remove(&it.position).map(|verdict| (it, verdict));
+        Ok(steps.into_iter().filter_map(judged).collect())
+    }
+
+    /// The verdict of the step at a position, or `None` if it isn't stored yet. It may be owed.
     pub fn verdict(&self, position: Position) -> Result<Option<Judgement>, Error> {
         Ok(self.stored_verdicts(position..=position)?.take(position))
     }
@@ -136,22 +198,24 @@ impl Ledger {
     }
 
     /// The stored verdicts in a range that aren't plainly safe, and the safe ones that were stored ahead of
-    /// the mark.
+    /// the mark or behind it.
     pub fn exceptions(
         &self,
         range: RangeInclusive<Position>,
+    ) -> Result<BTreeMap<Position, Judgement>, Error> {
+        self.read_exceptions(range, false)
+    }
+
+    fn read_exceptions(
+        &self,
+        range: RangeInclusive<Position>,
+        keeps_owed: bool,
     ) -> Result<BTreeMap<Position, Judgement>, Error> {
         let state = self.state();
         state.require_step(*range.start())?;
         let pages = state.pages(Stream::Exceptions, range.clone(), usize::MAX);
         drop(state);
-        let mut exceptions = BTreeMap::new();
-        for page in pages {
-            for (position, judgement) in records(&page?, &range)? {
-                exceptions.entry(position).or_insert(judgement);
-            }
-        }
-        Ok(exceptions)
+        exceptions_in(pages, |position| range.contains(&position), keeps_owed)
     }
 
     /// Up to `limit` retained notices that stand at `from` or later and have a number above `seen`.
@@ -227,6 +291,7 @@ impl Iterator for Steps {
 pub struct Verdicts {
     ledger: Ledger,
     after: Position,
+    keeps_owed: bool,
     page: std::vec::IntoIter<(Placed, Judgement)>,
 }
 
@@ -236,7 +301,8 @@ impl Verdicts {
         let (Some(first), Some(last)) = (steps.first(), steps.last()) else {
             return Ok(Vec::new());
         };
-        let mut exceptions = self.ledger.exceptions(first.position..=last.position)?;
+        let mut exceptions =
+            self.ledger.read_exceptions(first.position..=last.position, self.keeps_owed)?;
         let judged = steps.into_iter().map(|placed| {
             let judgement = exceptions.remove(&placed.position).unwrap_or_default();
             (placed, judgement)

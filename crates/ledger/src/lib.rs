@@ -33,6 +33,7 @@ mod state;
 mod store;
 mod tables;
 mod terms;
+mod verdicts;
 
 pub use entry::{Batch, Entry, Placed, TurnedDown};
 pub use error::Error;

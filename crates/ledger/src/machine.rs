@@ -10,7 +10,7 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use hopcheck_log::{Index, Machine, SnapshotWriter};
-use hopcheck_model::{Judgement, Outcome, Position, Scope, Seq, SwitchId, Targets};
+use hopcheck_model::{Outcome, Position, Scope, Seq, SwitchId, Targets};
 use parking_lot::MutexGuard;
 
 use crate::background::Background;
@@ -97,11 +97,11 @@ impl LedgerMachine {
         let state = self.ledger.state();
         let (position, stored, notices) =
             (state.head.position, state.head.stored, state.head.notices);
-        let logged_us = state.logged_us;
+        let (logged_us, settled) = (state.logged_us, state.head.settled());
         drop(state);
         self.ledger.progress_sender().send_if_modified(|progress| {
             let damaged = progress.damaged && !restored;
-            let next = Progress { position, logged_us, stored, notices, damaged };
+            let next = Progress { position, logged_us, stored, settled, notices, damaged };
             std::mem::replace(progress, next) != next
         });
     }
@@ -220,14 +220,10 @@ impl Session {
                 return Err(Error::bad_entry("its kind is spelled oddly"));
             }
             (Entry::Verdicts { through, exceptions }, _) => {
-                store_verdicts(state, through, &exceptions, page_bytes)?;
+                state.store_verdicts(through, &exceptions, page_bytes)?;
             }
             (Entry::Notices(notices), _) => {
-                for notice in notices {
-                    state.head.notices += 1;
-                    let (position, record) = (state.head.position, (state.head.notices, notice));
-                    state.open.pages[Stream::Notices as usize].push(position, &record, page_bytes);
-                }
+                notices.iter().for_each(|notice| state.store_notice(notice, page_bytes));
             }
             (Entry::TurnedDown(steps), _) => {
                 steps.last().inspect(|it| state.clock.observe(it.unix_us));
@@ -384,23 +380,4 @@ impl Unsealed {
         state.sealed.push_back(sealed.clone());
         (sealed, self.writes)
     }
-}
-
-fn store_verdicts(
-    state: &mut State,
-    through: Position,
-    exceptions: &[(Position, Judgement)],
-    page_bytes: usize,
-) -> Result<(), Error> {
-    let highest = exceptions.iter().map(|(position, _)| *position).fold(through, Position::max);
-    if highest > state.head.position {
-        return Err(Error::BadEntry(format!("the verdict at {highest} comes before its step")));
-    }
-    for (position, judgement) in exceptions.iter().filter(|(it, _)| *it > state.head.stored) {
-        state.open.pages[Stream::Exceptions as usize].push(*position, judgement, page_bytes);
-        let outcome = Some(judgement.outcome()).filter(|it| *it != Outcome::Safe);
-        state.open.results.extend(outcome.map(|it| (*position, it)));
-    }
-    state.head.stored = state.head.stored.max(through);
-    Ok(())
 }

@@ -1,5 +1,6 @@
 //! A snapshot: a manifest, and a second name for each segment and checkpoint that it lists.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -28,10 +29,15 @@ struct Manifest {
     /// That of the head's targets. Earlier releases' manifests end before it.
     #[serde(deserialize_with = "unless_ended")]
     has_tunnel_end: Option<bool>,
+    /// Those of 0.8.0 and before end before this too.
+    #[serde(deserialize_with = "unless_ended")]
+    owed: BTreeSet<Position>,
 }
 
-fn unless_ended<'de, D: Deserializer<'de>>(from: D) -> Result<Option<bool>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or_default())
+fn unless_ended<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 /// Captures a state whose open segment is empty, and returns what writes it into a folder.
@@ -45,6 +51,7 @@ pub(crate) fn capture(state: &State) -> impl FnOnce(&Path) -> Result<(), Error> 
         parts: Vec::new(),
         turned_down: state.turned_down,
         has_tunnel_end: Some(state.head.targets.has_tunnel_end),
+        owed: state.owed.clone(),
     };
     let archive = state.archive.clone();
     let unwritten: Vec<_> = state.sealed.iter().map(|sealed| sealed.file.clone()).collect();
@@ -63,16 +70,25 @@ pub(crate) fn capture(state: &State) -> impl FnOnce(&Path) -> Result<(), Error> 
 
 /// Reads only the head of a snapshot, which then has no `setup`.
 pub fn head_of_snapshot(snapshot: &Path) -> Result<Head, Error> {
-    let Manifest { head, .. } = FileReader::open(&snapshot.join(FILE_NAME))?.read_root()?;
-    Ok(head)
+    let Manifest { head, owed, .. } = FileReader::open(&snapshot.join(FILE_NAME))?.read_root()?;
+    Ok(Head { first_owed: owed.first().copied(), ..head })
 }
 
 /// Reads a snapshot, and links its files into the store. No history is replayed. Also says whether
 /// the snapshot is too old to tell if the network has a tunnel end.
 pub(crate) fn restore(snapshot: &Path, store: &Arc<Store>) -> Result<(State, bool), Error> {
     let file = FileReader::open(&snapshot.join(FILE_NAME))?;
-    let Manifest { mut head, cut, clock, oldest, last_segment, parts, turned_down, has_tunnel_end } =
-        file.read_root()?;
+    let Manifest {
+        mut head,
+        cut,
+        clock,
+        oldest,
+        last_segment,
+        parts,
+        turned_down,
+        has_tunnel_end,
+        owed,
+    } = file.read_root()?;
     let mut archive = Archive { oldest, ..Archive::default() };
     for summary in parts {
         let parts = match summary.kind {
@@ -88,9 +104,10 @@ pub(crate) fn restore(snapshot: &Path, store: &Arc<Store>) -> Result<(State, boo
         }
     }
     head.targets.has_tunnel_end = has_tunnel_end.unwrap_or_default();
+    head.first_owed = owed.first().copied();
     let archive = Arc::new(archive);
     let mut state =
-        State { head, cut, clock, archive, last_segment, turned_down, ..State::default() };
+        State { head, cut, owed, clock, archive, last_segment, turned_down, ..State::default() };
     state.reopen();
     Ok((state, has_tunnel_end.is_none()))
 }

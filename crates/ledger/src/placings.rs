@@ -55,12 +55,22 @@ impl Recent {
         found.ok().map(|index| &placings[index]).into()
     }
 
+    /// `None` if the switch had made no change in the segment by then.
+    fn own_seq_at(&self, switch: SwitchId, position: Position) -> Option<Seq> {
+        let placings = self.placings.get(switch.index())?;
+        let placed = placings.partition_point(|placing| placing.position <= position);
+        placings[..placed].last().map(|placing| placing.seq)
+    }
+
+    fn seq_at(&self, switch: SwitchId, position: Position) -> Seq {
+        self.own_seq_at(switch, position).unwrap_or(seq_of(&self.cut_before, switch))
+    }
+
     fn cut(&self, position: Position) -> Vec<Seq> {
         let mut cut = self.cut_before.clone();
-        for (switch, placings) in (0..).map(SwitchId).zip(&self.placings) {
-            let placed = placings.partition_point(|placing| placing.position <= position);
-            if let Some(placing) = placings[..placed].last() {
-                advance(&mut cut, switch, placing.seq);
+        for switch in (0..self.placings.len() as u32).map(SwitchId) {
+            if let Some(seq) = self.own_seq_at(switch, position) {
+                advance(&mut cut, switch, seq);
             }
         }
         cut
@@ -101,6 +111,33 @@ impl Ledger {
         let placings = segment.cached::<Vec<(SwitchId, Placing)>>(block)?;
         let found = placings.binary_search_by_key(&(switch, seq), |(id, it)| (*id, it.seq));
         Ok(found.ok().map(|index| &placings[index].1).into())
+    }
+
+    /// One switch's `seq` at a position. It costs far less than the whole cut.
+    pub fn seq_at(&self, switch: SwitchId, position: Position) -> Result<Seq, Error> {
+        let state = self.state();
+        state.require(position)?;
+        let segments = &state.archive.segments;
+        let Some(segment) = segments.iter().find(|it| it.summary.through > position).cloned()
+        else {
+            let recent = state.recent().rev().find(|recent| recent.after <= position);
+            return Ok(recent
+                .expect("memory begins where the segments end")
+                .seq_at(switch, position));
+        };
+        drop(state);
+        let index = segment.index()?;
+        let first = index.placings.partition_point(|((first, _), _)| *first < switch);
+        let end = index.placings.partition_point(|((first, _), _)| *first <= switch);
+        for &(_, block) in index.placings[first.saturating_sub(1)..end].iter().rev() {
+            let placings = segment.cached::<Vec<(SwitchId, Placing)>>(block)?;
+            let placed =
+                placings.partition_point(|(id, it)| (*id, it.position) <= (switch, position));
+            if let Some((_, placing)) = placings[..placed].last().filter(|it| it.0 == switch) {
+                return Ok(placing.seq);
+            }
+        }
+        Ok(seq_of(&index.cut_before, switch))
     }
 
     /// Each switch's `seq` at a position, by switch id. A switch past the end is at 0.

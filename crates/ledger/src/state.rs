@@ -3,7 +3,7 @@
 //! History is the archive's segments, then the sealed ones, then the open one, with no gap or
 //! overlap. The lock is never held while a file is read, written or removed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use hopcheck_model::{Outcome, Position, Seq};
@@ -68,6 +68,8 @@ pub(crate) struct State {
     pub head: Head,
     /// The latest `seq` of each switch.
     pub cut: Vec<Seq>,
+    /// The steps whose verdicts are stored as owed, and not yet settled.
+    pub owed: BTreeSet<Position>,
     /// When the latest step was logged, if that is known.
     pub logged_us: Option<u64>,
     pub clock: Clock,

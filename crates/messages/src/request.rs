@@ -126,6 +126,8 @@ pub enum Reply {
     },
     Verdicts(#[serde(with = "super::shared::watched")] Vec<Watched>),
     Late(Notice),
+    /// Verdicts that were owed, which stand after the verdict at this position.
+    Settled(Position, #[serde(with = "super::shared::watched")] Vec<Watched>),
     Faults {
         position: Position,
         faults: Vec<Fault>,

@@ -21,8 +21,11 @@ pub struct Status {
     pub lost_branch: Option<crate::LostBranch>,
     /// The last position that is acknowledged.
     pub position: Position,
-    /// Every verdict through this position is on disk.
+    /// Every verdict through this position is on disk, or is `owed`.
     pub stored: Position,
+    /// `None` if none is.
+    #[serde(default)]
+    pub owed: Option<OwedStatus>,
     /// The oldest position whose verdict and cut can still be had.
     pub retained_from: Position,
     /// Whether `max_mib` has left less history than the retention's other settings ask for.
@@ -91,6 +94,17 @@ pub struct Status {
     /// Where alerts go, in the order of the settings, and then former ones. None if alerts are off.
     #[serde(default)]
     pub webhooks: Vec<WebhookStatus>,
+}
+
+/// The steps that have had no verdict for over a second, and that `watch` has passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwedStatus {
+    pub steps: u64,
+    pub first: Position,
+    /// How long ago that one was recorded.
+    pub age_us: u64,
+    /// When all should be settled, at the pace of the last half minute. `None` unless their number is falling.
+    pub done_in_us: Option<u64>,
 }
 
 impl Status {

@@ -50,6 +50,10 @@ pub struct Notice {
     /// Their positions, as runs from a first to a last.
     #[serde(skip_serializing_if = "is_default")]
     pub other_positions: Vec<[Position; 2]>,
+    /// The verdicts of these steps were owed, and are now stored. It is about no other change, and a watch
+    /// gives those verdicts in its place.
+    #[serde(skip_serializing_if = "is_default")]
+    pub settled: Vec<Position>,
     /// The log has been replaced by one that is the same only through `position`. This is about no
     /// change, and is never stored.
     #[serde(skip_serializing_if = "is_default")]

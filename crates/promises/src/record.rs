@@ -19,6 +19,9 @@ pub struct Record {
 
 pub type Id = usize;
 
+/// The clients that ask to be told `owed`.
+pub const RELEASED: [&str; 5] = ["orderly", "hurried", "disorderly", "ring", "gate4"];
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
@@ -34,6 +37,8 @@ pub enum Event {
     /// An entry of a watch.
     Saw(Id, Box<Verdict>),
     Noticed(Id, Box<Notice>),
+    /// What settles an answer of `owed`, for a change or in a watch.
+    Settled(Id, Box<Verdict>),
     Audited(Id, Vec<Fault>),
     /// The end of any other request, with its lines of JSON.
     Replied(Id, Vec<String>),

@@ -1,6 +1,6 @@
 //! Shows that each check can fail, by telling it one lie at a time.
 
-use crate::check::check_some;
+use crate::check::{as_settled, check_some};
 use crate::record::{Event, LateCopy, Mode, Request, Way};
 use crate::{Promise, Record};
 use hopcheck_model::{Kind, Notice, Outcome, Position, Seq, Verdict};
@@ -14,9 +14,10 @@ pub(crate) type Lie = fn(&mut Record) -> Option<()>;
 pub fn tamper(record: &Record) -> Vec<(&'static str, Promise, bool)> {
     let first_scene = record.iter().position(|(_, it)| matches!(it, Event::Scene(_)));
     let (load, scenes) = record.events.split_at(first_scene.unwrap_or(record.events.len()));
-    let parts = [(load, LIES), (scenes, crate::calls::LIES)];
-    let parts = parts.into_iter().map(|(events, lies)| (Record { events: events.to_vec() }, lies));
-    let parts = parts.filter(|(part, _)| part.has_load() || part.has_scenes());
+    let [load, scenes] = [load, scenes].map(|events| Record { events: events.to_vec() });
+    let settled = as_settled(&load).into_owned();
+    let parts = [(settled, LIES), (load, OWED_LIES), (scenes, crate::calls::LIES)];
+    let parts = parts.into_iter().filter(|(part, _)| part.has_load() || part.has_scenes());
     parts.flat_map(|(part, lies)| tell(&part, lies)).collect()
 }
 
@@ -34,6 +35,41 @@ fn tell(
         (text, promise, is_caught)
     };
     lies.par_iter().map(try_lie).collect()
+}
+
+const OWED_LIES: &[(&str, Promise, Lie)] = &[
+    ("a client's owed verdict is never settled", Promise::Owed, |record| {
+        settling(record, is_orderly).map(|it| *it = nothing())
+    }),
+    ("a verdict stays owed in the history", Promise::Owed, |record| {
+        settling(record, is_history).map(|it| *it = nothing())
+    }),
+    ("a live watch misses a settling line", Promise::Owed, |record| {
+        settling(record, |it| it.client == "follower").map(|it| *it = nothing())
+    }),
+    ("a settling line names another cut", Promise::Owed, |record| {
+        let Event::Settled(_, it) = settling(record, is_history)? else { return None };
+        it.position.as_mut().map(|it| it.0 += 1_000_000)
+    }),
+    ("a client's settling line differs from the history's", Promise::Repeat, |record| {
+        let Event::Settled(_, it) = settling(record, is_orderly)? else { return None };
+        it.expected ^= true;
+        Some(())
+    }),
+    ("the gate passes a change that is owed", Promise::Owed, |record| {
+        let owe = |it: &mut Verdict| {
+            (it.result, it.reason) = (Outcome::Unknown, Some("owed".into()));
+            it.recorded.take().map(drop)
+        };
+        alter(record, |it| it.client == "gate4", owe)
+    }),
+];
+
+/// The first line that settles a verdict for the chosen requests.
+fn settling(record: &mut Record, chosen: fn(&Request) -> bool) -> Option<&mut Event> {
+    let is_own = |it: &Event| matches!(it, Event::Settled(id, _) if chosen(record.request(*id)));
+    let index = record.iter().position(|(_, it)| is_own(it))?;
+    Some(&mut record.events[index].1)
 }
 
 const LIES: &[(&str, Promise, Lie)] = &[

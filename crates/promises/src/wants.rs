@@ -17,6 +17,8 @@ pub const WANTS: &[Want] = &[
     ("an unexpected fault", |record| any(record, "orderly", is_alarm)),
     ("a fault after a waiver's withdrawal", |record| after_a_withdrawal(record).is_some()),
     ("a change with a deadline", |record| any(record, "hurried", |_| true)),
+    ("an owed verdict on a call", |record| has_settling(record, "orderly")),
+    ("an owed verdict in a watch", |record| has_settling(record, "follower")),
     ("a safe repeat", |record| any(record, "repeater", is_safe)),
     ("a change of a flood", |record| {
         record.answers().any(|(id, _, it)| is_of_a_flood(record.request(id)) && is_safe(it))
@@ -63,6 +65,12 @@ fn count(record: &Record, client: &str, is_wanted: fn(&Verdict) -> bool) -> usiz
 
 fn any(record: &Record, client: &str, is_wanted: fn(&Verdict) -> bool) -> bool {
     count(record, client, is_wanted) > 0
+}
+
+fn has_settling(record: &Record, client: &str) -> bool {
+    record
+        .iter()
+        .any(|(_, it)| matches!(it, Event::Settled(id, _) if record.request(*id).client == client))
 }
 
 fn any_retry(record: &Record, is_wanted: fn(&Verdict) -> bool) -> bool {

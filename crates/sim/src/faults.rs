@@ -109,6 +109,19 @@ impl Faults {
         }
     }
 
+    /// Pauses or kills each of these, for some milliseconds.
+    pub fn stop_for(&mut self, world: &mut World, names: &[&str], ms: std::ops::Range<u64>) {
+        let at_ms = world.now_ms + world.dice.within(ms.start, ms.end);
+        for &name in names {
+            if world.dice.percent(50) {
+                world.pause(name)
+            } else {
+                world.kill(name)
+            }
+            self.undos.push((at_ms, Undo::Start(name.into())));
+        }
+    }
+
     fn later(&mut self, world: &World, undo: Undo) {
         let at_ms = self.end_ms(world);
         self.undos.push((at_ms, undo));

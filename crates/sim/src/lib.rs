@@ -59,6 +59,8 @@ pub enum Scenario {
     Cluster,
     /// The same, with floods of changes that wait for each other, and room to hold only a few
     Overload,
+    /// The same as the cluster, with verdicts that are owed because every verifier has stopped
+    Debts,
 }
 
 /// A bug to plant, to show that the simulation finds it. None needs a hook in the product's code.
@@ -131,8 +133,9 @@ pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, S
         Scenario::Restores => histories::play(histories::restores::STORIES, seed),
         Scenario::LostDisks => histories::play(histories::restores::LOST_DISKS, seed),
         Scenario::Rollbacks => histories::play(histories::restores::ROLLBACKS, seed),
-        Scenario::Cluster => cluster::run(seed, bug, false),
-        Scenario::Overload => cluster::run(seed, bug, true),
+        Scenario::Cluster => cluster::run(seed, bug, cluster::Strain::None),
+        Scenario::Overload => cluster::run(seed, bug, cluster::Strain::Overload),
+        Scenario::Debts => cluster::run(seed, bug, cluster::Strain::Debts),
     };
     let panics = hopcheck_node::contained_panics();
     let outcome = std::panic::catch_unwind(run).ok();

@@ -124,6 +124,11 @@ fn the_cluster_keeps_its_promises() {
     );
 }
 
+#[test]
+fn what_is_owed_is_settled_whatever_fails_meanwhile() {
+    assert_reached(&pass(Scenario::Debts, 0..8), "released owed owed_alarms gated retirements");
+}
+
 /// A refusal fails a run, as does a change that is never answered.
 #[test]
 fn a_cluster_with_no_room_to_hold_changes_records_them_all() {

@@ -53,6 +53,8 @@ pub enum Output {
     ReadFeeds(ShardId, KeyRange, Vec<Position>),
     /// Spell out the notice for this finding, and pass it to `handle_missed`.
     ReadMissed(Position, Judgement),
+    /// Give these verdicts' witnesses the `seq`s of their cuts, and pass them to `handle_seqs`.
+    ReadSeqs(Vec<(Position, Judgement)>),
     /// Read back the recent steps, through this position, and pass them to `handle_recall`.
     Recall(Memory, Position),
 }

@@ -20,9 +20,18 @@ const INHERITED_RUN: usize = 2048;
 /// Steps that earlier leaders have committed, and that have yet to be routed.
 #[derive(Default)]
 pub struct Unrouted {
+    /// Those that the mark has passed, whose verdicts are owed.
+    pub owed: Vec<Placed>,
+    /// Those after the mark.
     pub steps: Vec<Placed>,
     /// The verdicts of those that were stored ahead of an earlier step's.
     pub stored_ahead: BTreeMap<Position, Judgement>,
+}
+
+impl Unrouted {
+    pub fn is_empty(&self) -> bool {
+        self.owed.is_empty() && self.steps.is_empty()
+    }
 }
 
 impl Leader {
@@ -132,10 +141,14 @@ impl Leader {
 
     /// Has the steps whose verdicts the last leader didn't store judged again.
     pub(super) fn route_inherited(&mut self) {
-        if self.unrouted.steps.is_empty() || !self.fleet.has_shards() {
+        if self.unrouted.is_empty() || !self.fleet.has_shards() {
             return;
         }
-        let Unrouted { steps, mut stored_ahead } = std::mem::take(&mut self.unrouted);
+        let Unrouted { owed, steps, mut stored_ahead } = std::mem::take(&mut self.unrouted);
+        for placed in owed {
+            let shards = self.fleet.owe(placed.position, &placed.step.footprint());
+            self.verdicts.handle_inherited_debt(&placed, shards, &self.network);
+        }
         for run in steps.chunks(INHERITED_RUN) {
             for placed in run {
                 self.reviewer.note_timing(placed.position, placed.stamp);

@@ -498,6 +498,9 @@ impl World {
             Output::ReadMissed(position, found) => {
                 self.leader.handle_missed(reads::missed(&self.ledger, position, found).unwrap());
             }
+            Output::ReadSeqs(verdicts) => {
+                self.leader.handle_seqs(reads::with_seqs(&self.ledger, verdicts).unwrap());
+            }
             Output::Recall(memory, through) => {
                 self.leader.handle_recall(reads::recall(&self.ledger, &memory, through).unwrap());
             }

@@ -53,7 +53,7 @@ impl Questions {
         let mut replies = self.open(&Request::Watch { from, until }).await;
         let mut seen_before = cursor.skip;
         while let Some(reply) = replies.next().await? {
-            let (verdicts, notice) = match reply {
+            let (verdicts, stands_at, notice) = match reply {
                 Reply::Watching { from: Position(start), skip, log, retained } => {
                     if let Some(fork) = fork(cursor, known.as_ref(), &log, retained) {
                         // A first response has no entry, and leaves the cursor where it was.
@@ -75,8 +75,9 @@ impl Questions {
                     send(out, Vec::new(), cursor).await;
                     continue;
                 }
-                Reply::Verdicts(all) => (all, None),
-                Reply::Late(notice) => (Vec::new(), Some(notice)),
+                Reply::Verdicts(all) => (all, None, None),
+                Reply::Settled(stands_at, all) => (all, Some(stands_at), None),
+                Reply::Late(notice) => (Vec::new(), None, Some(notice)),
                 _ => continue,
             };
             let mut is_new = |cursor: &mut WatchRequest, Position(position)| {
@@ -90,8 +91,8 @@ impl Questions {
             };
             let (mut entries, mut bytes) = (Vec::new(), 0);
             for verdict in verdicts {
-                if is_new(cursor, verdict.position) {
-                    entries.push(encode(verdict, &replies.network));
+                if is_new(cursor, stands_at.unwrap_or(verdict.position)) {
+                    entries.push(encode(verdict, stands_at, &replies.network));
                     bytes += entries.last().map_or(0, Message::encoded_len);
                 }
                 if bytes >= BATCH_BYTES {
@@ -186,18 +187,24 @@ fn last_seen(cursor: &WatchRequest) -> Position {
     Position(cursor.from.unwrap_or_default().saturating_sub(u64::from(cursor.skip == 0)))
 }
 
-fn encode(watched: Watched, network: &Network) -> api::Verdict {
+/// One that settles a verdict `stands_at` a later position than its own.
+fn encode(watched: Watched, stands_at: Option<Position>, network: &Network) -> api::Verdict {
     let Watched { position, change, meta, judgement, unchecked, sets_intents } = watched;
     let (switch, seq) = change.map(|(id, seq)| (network.switch_name(id), seq)).unzip();
     match (switch.zip(seq), &meta, &judgement, unchecked) {
-        (Some((switch, seq)), None, None, false) => api::Verdict::safe(0, switch, seq, position),
+        (Some((switch, seq)), None, None, false) if stands_at.is_none() => {
+            api::Verdict::safe(0, switch, seq, position)
+        }
         _ => {
             let verdict =
                 Verdict::of_step(position, judgement.as_deref().cloned().unwrap_or_default());
             let detail = sets_intents.then(|| api::NEW_INTENTS.to_owned()).or(verdict.detail);
             let verdict =
                 Verdict { switch: switch.cloned(), seq, meta, unchecked, detail, ..verdict };
-            api::Verdict::encode_verdict(0, &verdict)
+            match stands_at {
+                Some(stands_at) => api::Verdict::encode_settling(verdict, stands_at),
+                None => api::Verdict::encode_verdict(0, &verdict),
+            }
         }
     }
 }

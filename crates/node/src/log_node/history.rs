@@ -164,6 +164,11 @@ fn page(
     };
     let results = |own: &[StepNotice]| Vec::from_iter(own.iter().filter_map(|it| it.counts_as));
     query.also.extend(notices.iter().map(|(&step, own)| (step, results(own))));
+    // One that is owed counts as unknown, and may yet turn out to be what is sought.
+    let may_miss = !search.results.is_empty() && !search.results.contains(&Outcome::Unknown);
+    let owed =
+        if may_miss && !search.turned_down { ledger.count_owed(&query.positions) } else { 0 };
+    let mut gaps = if owed > 0 { format!(r#","owed":{owed}"#) } else { String::new() };
     let mut failure = Ok(());
     let (mut lines, mut bytes, mut next, mut named) = (Vec::new(), 0, None, None);
     let reached = ledger.search(&query, |position, record| {
@@ -192,10 +197,13 @@ fn page(
     })?;
     failure?;
     let next = next.or(reached.map(|it| (Position(it.0 - 1), 0)));
-    lines.extend(next.map(|(position, seen)| format!(r#"{{"next":"{position}.{seen}.{log}"}}"#)));
     if next.is_none() && !is_retained(ledger, search)? {
-        lines.push(format!(r#"{{"incomplete":true,"retained_from":{}}}"#, ledger.oldest().next()));
+        gaps += &format!(r#","retained_from":{}"#, ledger.oldest().next());
     }
+    lines.extend(match next {
+        Some((position, seen)) => Some(format!(r#"{{"next":"{position}.{seen}.{log}"{gaps}}}"#)),
+        None => (!gaps.is_empty()).then(|| format!(r#"{{"incomplete":true{gaps}}}"#)),
+    });
     Ok(lines)
 }
 

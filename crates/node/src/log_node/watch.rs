@@ -52,9 +52,15 @@ pub async fn serve_after(
             return Ok((latest.next(), 0));
         }
         let placed = ledger.steps(Position(latest.0 - 1)).next().ok_or(Error::Interrupted)??;
-        let notices = ledger.notices(latest, 0, usize::MAX)?;
-        let notices = notices.iter().filter(|it| it.position == latest).count();
-        Ok((latest, (placed.step.changes.len().max(1) + notices) as u64))
+        let lines = |placed: &Placed| placed.step.changes.len().max(1);
+        let mut skip = lines(&placed);
+        for notice in ledger.notices_at(latest)? {
+            skip += match notice.settled.is_empty() {
+                true => 1,
+                false => ledger.steps_at(&notice.settled)?.iter().map(lines).sum(),
+            };
+        }
+        Ok((latest, skip as u64))
     };
     let start = serving.read(start).await?;
     follow(serving, start, until).await
@@ -107,12 +113,9 @@ fn page(
 ) -> Result<(Vec<Reply>, Place), Error> {
     let wanted = (until.0 - place.after.0).min(PAGE as u64) as usize;
     let (mut verdicts, mut bytes) = (Vec::new(), 0);
-    for verdict in ledger.verdicts(place.after).take(wanted) {
+    for verdict in ledger.first_verdicts(place.after).take(wanted) {
         let (placed, judgement) = verdict?;
-        let metas =
-            placed.step.changes.iter().map(|it| it.meta.as_ref().map_or(0, |it| it.json().len()));
-        bytes += metas.map(|meta| size_of::<Watched>() + meta).sum::<usize>();
-        bytes += bulk(judgement.violations.iter().chain(&judgement.suspected));
+        bytes += bytes_of(&placed, &judgement);
         verdicts.push((placed.position, Vec::from_iter(lines_of(&placed, judgement))));
         if bytes >= PAGE_BYTES {
             break;
@@ -122,12 +125,24 @@ fn page(
     let notices = ledger.notices(place.after.max(from), place.notices, PAGE)?;
     let more_notices = notices.len() == PAGE;
     let (mut verdicts, mut notices) = (verdicts.into_iter(), notices.into_iter().peekable());
-    let mut replies = Vec::new();
+    let (mut replies, mut settled_bytes) = (Vec::new(), 0);
     loop {
         let after = place.after;
         while let Some(Noted { number, notice, .. }) = notices.next_if(|it| it.position <= after) {
             place.notices = number;
-            replies.push(Reply::Late(notice));
+            if notice.settled.is_empty() {
+                replies.push(Reply::Late(notice));
+                continue;
+            }
+            let settled = ledger.settled_by(&notice)?;
+            settled_bytes += settled.iter().map(|it| bytes_of(&it.0, &it.1)).sum::<usize>();
+            let lines = settled
+                .into_iter()
+                .flat_map(|(placed, it)| lines_of(&placed, it).collect::<Vec<_>>());
+            replies.push(Reply::Settled(notice.position, lines.collect()));
+            if settled_bytes >= PAGE_BYTES {
+                return Ok((replies, place));
+            }
         }
         let may_miss_a_notice = more_notices && notices.peek().is_none();
         let Some((position, step)) = verdicts.next().filter(|_| !may_miss_a_notice) else {
@@ -139,6 +154,13 @@ fn page(
             _ => replies.push(Reply::Verdicts(step)),
         }
     }
+}
+
+fn bytes_of(placed: &Placed, judgement: &Judgement) -> usize {
+    let metas =
+        placed.step.changes.iter().map(|it| it.meta.as_ref().map_or(0, |it| it.json().len()));
+    metas.map(|meta| size_of::<Watched>() + meta).sum::<usize>()
+        + bulk(judgement.violations.iter().chain(&judgement.suspected))
 }
 
 fn lines_of(placed: &Placed, judgement: Judgement) -> impl Iterator<Item = Watched> {

@@ -77,6 +77,10 @@ impl Weighing {
         !self.waiting.is_empty()
     }
 
+    pub fn has(&self, position: Position) -> bool {
+        self.asked.values().chain([&self.waiting]).any(|steps| steps.contains_key(&position))
+    }
+
     /// The first step that has no ruling yet.
     pub fn first(&self) -> Option<Position> {
         self.asked

@@ -177,10 +177,21 @@ impl<'a> Director<'a> {
     pub async fn read_back(&self) -> anyhow::Result<()> {
         let (last, mut all) = (self.state().await?.position, Vec::new());
         let watch = self.client.watch(Some(Position(0)), Some(Position(last)), |entries| {
-            all.extend(entries.into_iter().filter_map(|entry| match entry {
-                Watched::Verdict(verdict) => Some(verdict),
-                Watched::Notice(_) => None,
-            }));
+            for entry in entries {
+                match entry {
+                    Watched::Verdict(verdict) => all.push(verdict),
+                    Watched::Settled(it) => {
+                        let is_own = |owed: &&mut Verdict| {
+                            (owed.position, &owed.switch, owed.seq)
+                                == (it.position, &it.switch, it.seq)
+                        };
+                        if let Some(owed) = all.iter_mut().find(is_own) {
+                            *owed = it;
+                        }
+                    }
+                    Watched::Notice(_) => {}
+                }
+            }
             Ok(())
         });
         in_time("reading back", watch).await??;

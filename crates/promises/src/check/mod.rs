@@ -10,6 +10,7 @@ mod history;
 mod keys;
 mod lives;
 mod order;
+mod owed;
 mod reads;
 mod searches;
 mod time;
@@ -17,6 +18,7 @@ mod verdicts;
 mod waivers;
 
 pub(crate) use answers::gist;
+pub(crate) use owed::as_settled;
 
 use crate::record::{Event, Record};
 use history::History;
@@ -36,6 +38,7 @@ pub enum Promise {
     After,
     ClientOrder,
     Repeat,
+    Owed,
     Refusal,
     Unrecorded,
     Unknown,
@@ -119,6 +122,10 @@ pub(crate) fn check_some(
         }
     }
     crate::calls::check(record, &findings);
+    if wanted(Promise::Owed) {
+        owed::check(record, &findings);
+    }
+    let record = &*as_settled(record);
     if (record.has_load() || !record.has_scenes())
         && let Some(history) = History::read(record, &findings)
     {

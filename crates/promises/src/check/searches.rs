@@ -84,10 +84,13 @@ fn compare(history: &History, asked: Id, search: &Search, lines: &[String]) -> R
     if let Some((_, extra)) = found.iter().find(|(line, _)| !due.contains_key(line)) {
         return Err(format!("{} doesn't belong", show(extra)));
     }
-    // A change shows as `deadline` only if nobody had its verdict when the search began.
+    // A change shows as `deadline` or `owed`, or is left out as owed, only if nobody had its verdict when the
+    // search began.
+    let admits_debts =
+        lines.iter().any(|it| it.parse::<Value>().is_ok_and(|it| it["owed"].is_u64()));
     let agrees = |line, due: &Verdict| match found.get(line) {
         Some(it) => gist(it) == gist(due) || !it.is_final() && !was_given(history, asked, due),
-        None => false,
+        None => admits_debts && due.settles && !was_given(history, asked, due),
     };
     match due.iter().find(|(line, verdict)| !agrees(line, verdict)) {
         Some((line, verdict)) => {
@@ -146,7 +149,8 @@ fn notices_of<'a>(history: &History<'a>, verdict: &Verdict) -> Vec<&'a Notice> {
 
 fn was_given(history: &History, before: Id, due: &Verdict) -> bool {
     history.record.events[..before].iter().any(|(_, event)| match event {
-        Event::Answered(_, _, it) | Event::Saw(_, it) => {
+        Event::Answered(_, _, it) | Event::Saw(_, it) if it.settles => false,
+        Event::Answered(_, _, it) | Event::Saw(_, it) | Event::Settled(_, it) => {
             it.is_final()
                 && it.recorded != Some(false)
                 && gist(it) == gist(due)

@@ -10,7 +10,7 @@ mod streams;
 mod timed;
 
 use crate::incident::UnderWay;
-use crate::record::{Event, Id, Mode, Record, Request, Way};
+use crate::record::{Event, Id, Mode, RELEASED, Record, Request, Way};
 use crate::wants::WANTS;
 use crate::world::{self, Mix, Switch::Leaf, Switch::Spine};
 use crate::{Load, Remote};
@@ -32,6 +32,9 @@ use tokio::time::{sleep, timeout};
 
 /// Whatever takes longer than this on a whole cluster is taken never to end.
 pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Short enough that many verdicts are owed even between the faults.
+const RELEASE: Duration = Duration::from_millis(10);
 
 /// A local cluster's limit on held changes, which a flood passes at its gateway.
 pub const HELD_CHANGES: usize = 1200;
@@ -300,11 +303,21 @@ impl Actor<'_> {
         let number = self.stage.sessions.replace(self.stage.sessions.get().wrapping_add(1));
         let (acks, own_connection) =
             (!number.is_multiple_of(5), (!number.is_multiple_of(3)).then_some(0));
-        let options =
-            SessionOptions { if_safe, deadline, acks, own_connection, ..Default::default() };
+        let release = RELEASED.contains(&self.name).then_some(RELEASE);
+        let options = SessionOptions {
+            if_safe,
+            deadline,
+            release,
+            acks,
+            own_connection,
+            ..Default::default()
+        };
         let ((tell, verdicts), notes) = (mpsc::unbounded_channel(), self.stage.notes.clone());
         let (session, driver) = self.client.session(options, move |event| match event {
-            hopcheck_client::Event::Held { .. } | hopcheck_client::Event::Settled { .. } => {}
+            hopcheck_client::Event::Held { .. } => {}
+            hopcheck_client::Event::Settled { id, verdict } => {
+                notes.add(Event::Settled(id as Id, verdict.into()));
+            }
             hopcheck_client::Event::Acked { id, position } => {
                 notes.add(Event::Acked(id as Id, position));
             }

@@ -87,7 +87,9 @@ impl Actor<'_> {
                 let Some(last) = lines.pop_if(|line| line.starts_with(r#"{"next""#)) else {
                     return Ok(Event::Replied(id, lines));
                 };
-                request.cursor = last.parse::<Value>()?["next"].as_str().unwrap_or_default().into();
+                let last: Value = last.parse()?;
+                lines.extend(last.get("owed").map(|it| json!({"owed": it}).to_string()));
+                request.cursor = last["next"].as_str().unwrap_or_default().into();
             }
         };
         self.end(id, pages.await)
@@ -205,6 +207,7 @@ impl Actor<'_> {
             for entry in entries {
                 self.stage.note(match entry {
                     Watched::Verdict(verdict) => Event::Saw(id, verdict.into()),
+                    Watched::Settled(verdict) => Event::Settled(id, verdict.into()),
                     Watched::Notice(notice) => Event::Noticed(id, notice.into()),
                 });
             }

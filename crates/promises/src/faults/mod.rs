@@ -52,6 +52,8 @@ enum Fault {
     /// One of the bare majority that has the latest changes forgets them, and the leader dies.
     OldDisk,
     KillVerifiers,
+    /// Every verifier is paused or killed until verdicts are owed, and then the leader is harmed.
+    Debts,
     /// They start again wanting another number of shards.
     KillAll,
     /// A verifier's ranges move away and back, and some node is harmed in the middle.
@@ -60,7 +62,8 @@ enum Fault {
 
 fn deck() -> Vec<Fault> {
     use {Fault::*, Harm::*, Whom::*};
-    let mut deck = vec![Several, SplitLink, EmptyDisk, OldDisk, KillVerifiers, KillAll, MoveRanges];
+    let mut deck =
+        vec![Several, SplitLink, EmptyDisk, OldDisk, KillVerifiers, Debts, KillAll, MoveRanges];
     deck.extend([Kill, Stop, Pause, CutOff, Deafen, Mute].map(|harm| One(harm, Leader)));
     for whom in [Follower, Verifier, Gateway] {
         deck.extend([Kill, Pause, CutOff].map(|harm| One(harm, whom)));
@@ -137,6 +140,7 @@ impl Dealer<'_> {
                 self.cluster.end(&verifiers, SIGKILL, self.stage).await?;
                 verifiers
             }
+            Fault::Debts => self.run_up_debts().await?,
             Fault::KillAll => {
                 let all = Vec::from_iter(0..self.cluster.nodes.len());
                 self.cluster.end(&all, SIGKILL, self.stage).await?;
@@ -146,6 +150,19 @@ impl Dealer<'_> {
             Fault::MoveRanges => self.move_ranges().await?,
         };
         self.wait(100..900).await;
+        Ok(nodes)
+    }
+
+    async fn run_up_debts(&mut self) -> anyhow::Result<Vec<usize>> {
+        let mut nodes = self.cluster.with_role(Role::Verifier);
+        for &verifier in &nodes {
+            match self.rng.random_bool(0.5) {
+                true => self.cluster.signal(verifier, SIGSTOP)?,
+                false => self.cluster.end(&[verifier], SIGKILL, self.stage).await?,
+            }
+        }
+        self.wait(1500..2500).await;
+        nodes.push(self.any_harm(Whom::Leader).await?);
         Ok(nodes)
     }
 

@@ -24,6 +24,8 @@ use crate::world::Environment;
 const SILENCE: Duration = Duration::from_millis(1200);
 /// Names the links whose changes go through the gate.
 const GATED: &str = "if-safe";
+/// It is asked for at the gate too, where it must make no difference.
+const RELEASE_US: u64 = 20_000;
 const MOST_UNANSWERED: usize = 60;
 
 /// The real gateway, with the public API's messages carried on simulated links in place of gRPC.
@@ -50,7 +52,7 @@ pub async fn gateway(config: Config, environment: Environment) -> Result<()> {
             will_confirm: false,
             acks: true,
             is_in_hand: false,
-            release_us: None,
+            release_us: Some(RELEASE_US),
         };
         let mut responses = gateway.submit(settings, requests.boxed()).boxed();
         tokio::spawn(async move {
@@ -76,6 +78,8 @@ pub struct Client {
     seqs: BTreeMap<u64, u64>,
     /// Lines without a verdict, by id.
     unanswered: BTreeMap<u64, Key>,
+    /// Those of them that have been answered `owed` on this link.
+    owed: BTreeSet<u64>,
     /// Those of them that have not been sent on this link.
     unsent: BTreeSet<u64>,
     is_gated: bool,
@@ -87,13 +91,14 @@ impl Client {
     pub async fn run(run: ClusterRun, environment: Environment, number: u64) -> Result<()> {
         let own = (0..workload::SWITCHES).filter(|switch| switch % CLIENTS == number);
         let seqs = own.map(|switch| (switch, 0)).collect();
-        let (unanswered, unsent) = Default::default();
+        let (unanswered, owed, unsent) = Default::default();
         let is_gated = run.has_gate && number == 0;
         let mut client = Self {
             run,
             environment,
             seqs,
             unanswered,
+            owed,
             unsent,
             is_gated,
             last_id: 0,
@@ -117,6 +122,7 @@ impl Client {
     async fn call(&mut self, mut link: Link) -> Result<()> {
         self.unsent = self.unanswered.keys().copied().collect();
         self.resent_through = self.last_id;
+        self.owed.clear();
         let (mut ticks, mut heard_at) = (interval(Duration::from_millis(10)), Instant::now());
         loop {
             tokio::select! {
@@ -203,7 +209,14 @@ impl Client {
         let (json, floor) = (line.to_string(), record.last_position);
         record.sent.insert(
             (switch, seq),
-            Sent { json, floor, is_gated: self.is_gated, position: None, verdicts: Vec::new() },
+            Sent {
+                json,
+                floor,
+                is_gated: self.is_gated,
+                position: None,
+                was_owed: false,
+                verdicts: Vec::new(),
+            },
         );
         drop(record);
         self.queue((switch, seq));
@@ -230,6 +243,7 @@ impl Client {
         for encoded in response.verdicts {
             let key = self.unanswered.remove(&encoded.id).context("two verdicts for one line")?;
             let verdict = encoded.decode_verdict()?;
+            ensure!(self.owed.remove(&encoded.id) == verdict.settles, "{key:?} got {verdict:?}");
             if verdict.recorded == Some(false) {
                 self.seqs.insert(key.0, key.1 - 1);
                 record.turn_down(key, verdict)?;
@@ -237,9 +251,17 @@ impl Client {
             }
             record.acknowledge(key, verdict.position.with_context(|| format!("{verdict:?}"))?)?;
             let earlier = record.sent.get(&(key.0, key.1 - 1));
-            let is_in_order = earlier.is_none_or(|sent| !sent.verdicts.is_empty());
+            let is_in_order = earlier.is_none_or(|sent| sent.was_owed || !sent.verdicts.is_empty());
             ensure!(is_in_order, "the verdict of {key:?} came before that of the change before it");
-            record.sent.get_mut(&key).expect("it was sent").verdicts.push(verdict);
+            let sent = record.sent.get_mut(&key).expect("it was sent");
+            if verdict.is_owed() {
+                ensure!(!self.is_gated && !verdict.settles, "{key:?} got {verdict:?}");
+                sent.was_owed = true;
+                self.owed.insert(encoded.id);
+                self.unanswered.insert(encoded.id, key);
+            } else {
+                sent.verdicts.push(verdict);
+            }
         }
         Ok(())
     }

@@ -50,7 +50,18 @@ struct ClusterRun {
     bug: Option<Bug>,
 }
 
-pub fn run(seed: u64, bug: Option<Bug>, is_overloaded: bool) -> Result<Outcome, String> {
+/// What a cluster has to bear beside the faults.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Strain {
+    None,
+    /// It has little room for held changes.
+    Overload,
+    /// Now and then all verifiers stop for so long that verdicts are owed.
+    Debts,
+}
+
+pub fn run(seed: u64, bug: Option<Bug>, strain: Strain) -> Result<Outcome, String> {
+    let is_overloaded = strain == Strain::Overload;
     let mut world = World::new(seed);
     let run = ClusterRun {
         has_tunnels: seed % 4 == 3,
@@ -71,6 +82,9 @@ pub fn run(seed: u64, bug: Option<Bug>, is_overloaded: bool) -> Result<Outcome, 
         let targets = || logs.targets(others());
         faults.step(&mut world, has_faults.then_some(targets));
         logs.tend(&mut world, &mut faults);
+        if strain == Strain::Debts && has_faults && world.now_ms % 4000 == 1500 {
+            faults.stop_for(&mut world, &VERIFIERS, 1200..3000);
+        }
         if has_faults && world.now_ms == replace_at_ms {
             logs.replace_one(&mut world, &mut faults, log_node.clone());
         }

@@ -67,13 +67,18 @@ async fn load(run: &ClusterRun, directory: &Directory) -> Result<bool> {
 
 async fn watch(run: &ClusterRun, directory: &Directory) -> Result<()> {
     loop {
-        let from =
-            run.record.lock().watched.last().map_or(Position(0), |last| last.position.next());
+        // More may have been settled at the last position since.
+        let from = run.record.lock().watched.last().map_or(Position(0), |last| last.position);
         let request = Request::Watch { from: Some(from), until: None };
         let mut exchange = directory.ask(REQUEST_SERVICE, &request).await;
         while let Ok(reply) = exchange.recv().await {
             match reply {
-                Reply::Verdicts(lines) => run.record.lock().watched.extend(lines),
+                Reply::Verdicts(lines) => run
+                    .record
+                    .lock()
+                    .watched
+                    .extend(lines.into_iter().filter(|it| it.position > from)),
+                Reply::Settled(stands_at, lines) => run.record.lock().settle(stands_at, lines)?,
                 Reply::Late(_) => run.record.lock().notices += 1,
                 Reply::Failed(why) => bail!("watch failed: {why}"),
                 _ => {}

@@ -22,6 +22,8 @@ pub struct Sent {
     pub floor: Position,
     pub is_gated: bool,
     pub position: Option<Position>,
+    /// A client has been told that its verdict is owed.
+    pub was_owed: bool,
     /// The first final verdict, and those of repeats.
     pub verdicts: Vec<Verdict>,
 }
@@ -34,6 +36,8 @@ pub struct ClientRecord {
     pub sent: BTreeMap<Key, Sent>,
     pub last_position: Position,
     pub watched: Vec<Watched>,
+    /// The lines of `watch` that settle owed verdicts, each with where it stands.
+    settled: BTreeMap<Position, (Position, Watched)>,
     pub cuts: BTreeMap<Position, Vec<(SwitchId, Seq)>>,
     /// The witnesses of each audit.
     pub audits: BTreeMap<Position, Vec<Violation>>,
@@ -69,6 +73,28 @@ impl ClientRecord {
         Ok(())
     }
 
+    /// A watch that begins again repeats those at its first position.
+    pub fn settle(&mut self, stands_at: Position, lines: Vec<Watched>) -> Result<()> {
+        ensure!(
+            Some(stands_at) == self.watched.last().map(|it| it.position),
+            "a notice is misplaced"
+        );
+        for line in lines {
+            let (position, judgement) = (line.position, line.judgement.clone());
+            let first = self.watched.iter().rfind(|it| it.position == position);
+            ensure!(
+                first.is_some_and(|it| is_owed(it) && it.change == line.change),
+                "{line:?} wasn't owed"
+            );
+            let known = self.settled.entry(position).or_insert((stands_at, line));
+            ensure!(
+                (known.0, &known.1.judgement) == (stands_at, &judgement),
+                "{position} is settled twice"
+            );
+        }
+        Ok(())
+    }
+
     /// Whether every change is answered and has come through `watch`, and all replicas are back.
     pub fn is_complete(&self) -> bool {
         self.is_answered() && self.redundant_at >= Some(self.last_position)
@@ -78,6 +104,7 @@ impl ClientRecord {
         self.watched.len() >= self.sent.len()
             && self.sent.values().all(|sent| !sent.verdicts.is_empty())
             && !self.sent.is_empty()
+            && self.watched.iter().filter(|it| is_owed(it)).count() == self.settled.len()
     }
 
     /// Decides every verdict again from scratch, in the order of `watch`.
@@ -94,7 +121,8 @@ impl ClientRecord {
         }
         let mut cut = vec![Seq(0); workload::SWITCHES as usize];
         let mut position = Position(0);
-        for watched in &self.watched {
+        for first in &self.watched {
+            let watched = self.settled.get(&first.position).map_or(first, |it| &it.1);
             ensure!(watched.position > position, "watch went back to {}", watched.position);
             self.check_reads(position..watched.position, &cut, &oracle)?;
             position = watched.position;
@@ -191,7 +219,7 @@ impl ClientRecord {
         Ok(())
     }
 
-    pub fn counts(&self) -> [(&'static str, u64); 11] {
+    pub fn counts(&self) -> [(&'static str, u64); 14] {
         let with = |result| {
             let firsts = self.sent.values().filter_map(|sent| sent.verdicts.first());
             firsts.filter(|verdict| verdict.result == result).count() as u64
@@ -208,8 +236,18 @@ impl ClientRecord {
             ("audits", self.audits.len() as u64),
             ("crowds", self.crowds),
             ("notices", self.notices),
+            ("released", self.sent.values().filter(|sent| sent.was_owed).count() as u64),
+            ("owed", self.settled.len() as u64),
+            (
+                "owed_alarms",
+                self.settled.values().filter(|it| it.1.judgement.is_some()).count() as u64,
+            ),
         ]
     }
+}
+
+fn is_owed(line: &Watched) -> bool {
+    line.judgement.as_ref().is_some_and(|it| it.is_owed())
 }
 
 fn step_of(network: &Network, json: &str) -> Result<Step> {

@@ -90,6 +90,12 @@ impl Leader {
         if let Some(entry) = self.sequencer.poll_reached().map(stored::reached_entry) {
             self.log(&entry);
         }
+        for (position, is_owed) in self.verdicts.take_stamped_news() {
+            match is_owed {
+                true => self.reviewer.handle_owed(position),
+                false => self.reviewer.handle_settled(position),
+            }
+        }
         while let Some((Placed { position, step, stamp }, judgement)) = self.verdicts.poll_alarm() {
             let stamp = stamp.expect("only stamped steps are weighed");
             self.reviewer.handle_judgement(position, &step, stamp, judgement, &self.sequencer);

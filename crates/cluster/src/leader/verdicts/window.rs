@@ -1,13 +1,12 @@
 //! The steps whose verdicts are not yet stored, and the cuts among them.
 //!
-//! Positions in the window have no gaps. Everything before it is in the ledger.
+//! Positions in the window have no gaps. Everything before it is in the ledger, if only as [owed](super::owed).
 //!
 //! A step itself is kept, encoded, only until it is committed, or if it is stamped, until it has its
 //! verdict. After that it is in the ledger, and a slow shard's backlog costs little memory.
 
 use std::collections::VecDeque;
 
-use hopcheck_ledger::Placed;
 use hopcheck_model::{Judgement, Position, Seq, SwitchId};
 use hopcheck_order::Stamp;
 use hopcheck_order::review::Reviewer;
@@ -24,6 +23,8 @@ pub type Waiters = SmallVec<[(Tag, u32); 1]>;
 pub struct Slot {
     pub position: Position,
     pub changes: SmallVec<[(SwitchId, Seq); 1]>,
+    /// The log has been told that its verdict is owed.
+    pub is_owed: bool,
     pub is_stamped: bool,
     pub unchecked: bool,
     /// How many things its verdict still needs: each shard's answer, and its own commit.
@@ -49,6 +50,28 @@ pub enum Storage {
 }
 
 impl Slot {
+    /// `needs` and `waiters` are as in the fields.
+    pub fn new(position: Position, stamp: Option<Stamp>, needs: u32, waiters: Waiters) -> Self {
+        Self {
+            position,
+            changes: SmallVec::new(),
+            is_owed: false,
+            is_stamped: stamp.is_some(),
+            unchecked: stamp.is_some_and(|stamp| stamp.unchecked),
+            needs,
+            judgement: None,
+            weighed: false,
+            storage: Storage::Undecided,
+            waiters,
+            end: 0,
+        }
+    }
+
+    /// Whether the mark may pass it.
+    fn has_answer(&self) -> bool {
+        self.needs == 0 || self.is_owed
+    }
+
     /// Adds to what has been found.
     pub fn add(&mut self, found: Judgement) {
         if found != Judgement::default() {
@@ -75,7 +98,7 @@ impl Slot {
 #[derive(Clone, Copy)]
 pub struct Placing {
     pub position: Position,
-    seq: Seq,
+    pub seq: Seq,
     /// Of its operations.
     pub digest: u64,
     /// Its place among the step's changes.
@@ -99,11 +122,9 @@ pub enum Whereabouts {
 pub struct Window {
     stored: Position,
     slots: VecDeque<Slot>,
-    /// How many slots at the front need nothing more.
+    /// How many slots at the front need nothing more, or are owed.
     answered: usize,
     seqs: Vec<Seqs>,
-    /// Slots that have yet to be handed to the reviewer.
-    accused: Vec<Position>,
     /// The steps after `shed`, back to back.
     encoded: VecDeque<u8>,
     shed: Position,
@@ -120,7 +141,6 @@ impl Window {
             slots: VecDeque::new(),
             answered: 0,
             seqs,
-            accused: Vec::new(),
             encoded: VecDeque::new(),
             encoded_start: 0,
             shed: stored,
@@ -143,9 +163,9 @@ impl Window {
         Position(self.stored.0 + self.slots.len() as u64)
     }
 
-    /// Every step through here has its verdict.
+    /// Every step through here has its verdict, or is owed.
     pub fn answered(&mut self) -> Position {
-        while self.slots.get(self.answered).is_some_and(|slot| slot.needs == 0) {
+        while self.slots.get(self.answered).is_some_and(Slot::has_answer) {
             self.answered += 1;
         }
         Position(self.stored.0 + self.answered as u64)
@@ -153,7 +173,7 @@ impl Window {
 
     /// How many steps through `committed` have no verdict.
     pub fn lag(&self, committed: Position) -> u64 {
-        let slots = self.slots.iter().take(self.index(committed.next())).skip(self.answered);
+        let slots = self.slots.iter().take(self.index(committed.next()));
         slots.filter(|slot| slot.needs > 0).count() as u64
     }
 
@@ -177,23 +197,13 @@ impl Window {
             changes.push((switch, seq));
         }
         self.encoded.extend(encoded);
-        self.slots.push_back(Slot {
-            position,
-            changes,
-            is_stamped: stamp.is_some(),
-            unchecked: stamp.is_some_and(|stamp| stamp.unchecked),
-            needs,
-            judgement: None,
-            weighed: false,
-            storage: Storage::Undecided,
-            waiters,
-            end: self.encoded_start + self.encoded.len() as u64,
-        });
+        let end = self.encoded_start + self.encoded.len() as u64;
+        self.slots.push_back(Slot { changes, end, ..Slot::new(position, stamp, needs, waiters) });
     }
 
     /// Drops the encodings that are no longer needed.
     pub fn shed(&mut self, committed: Position) {
-        let is_done = |slot: &&Slot| !slot.is_stamped || slot.needs == 0;
+        let is_done = |slot: &&Slot| !slot.is_stamped || slot.has_answer();
         let Some(last) = self.span(self.shed, committed.max(self.shed)).take_while(is_done).last()
         else {
             return;
@@ -203,44 +213,33 @@ impl Window {
         (self.shed, self.encoded_start) = (position, end);
     }
 
-    /// Takes out the slots through `stored`, after showing each to `last_look`.
-    pub fn remove_through(&mut self, stored: Position, mut last_look: impl FnMut(&mut Slot)) {
+    /// Takes out the slots through `stored`, and gives each to `take`, with its changes' placings if it is owed.
+    pub fn remove_through(&mut self, stored: Position, mut take: impl FnMut(Slot, &[Placing])) {
         self.shed(stored);
-        let count = self.index(stored.next());
-        for slot in self.slots.range_mut(..count) {
-            last_look(slot);
+        let (count, mut placings) = (self.index(stored.next()), Vec::new());
+        for slot in self.slots.drain(..count) {
+            placings.clear();
             for &(switch, seq) in &slot.changes {
                 let seqs = &mut self.seqs[switch.index()];
-                seqs.since.pop_front();
+                placings.extend(seqs.since.pop_front().filter(|_| slot.is_owed));
                 seqs.before = seq;
                 // A storm on one switch after another would otherwise leave each a large queue.
                 if seqs.since.is_empty() && seqs.since.capacity() > KEPT_SEQS {
                     seqs.since = VecDeque::new();
                 }
             }
+            take(slot, &placings);
         }
-        self.slots.drain(..count);
         if self.slots.len() < KEPT_SLOTS / 4 {
             self.slots.shrink_to(KEPT_SLOTS);
         }
-        (self.stored, self.answered) = (stored, self.answered - count);
+        (self.stored, self.answered) = (stored, self.answered.saturating_sub(count));
     }
 
-    /// The encoding of the steps in `(after, through]`, in two pieces.
-    pub fn encoded(&self, after: Position, through: Position) -> [&[u8]; 2] {
-        let (start, end) = (self.end_of(after), self.end_of(through));
-        let (front, back) = self.encoded.as_slices();
-        let split = front.len();
-        [
-            &front[start.min(split)..end.min(split)],
-            &back[start.saturating_sub(split)..end.saturating_sub(split)],
-        ]
-    }
-
-    /// For a step that isn't committed, or is stamped and has no verdict.
-    pub fn placed(&self, position: Position) -> Placed {
-        let encoded = self.encoded(Position(position.0 - 1), position).concat();
-        postcard::from_bytes(&encoded).expect("it was encoded here")
+    /// For a step that isn't committed, or is stamped, has no verdict and isn't owed.
+    pub fn encoded(&self, position: Position) -> Vec<u8> {
+        let (start, end) = (self.end_of(Position(position.0 - 1)), self.end_of(position));
+        self.encoded.range(start..end).copied().collect()
     }
 
     /// Where in `encoded` the step at a position ends.
@@ -251,15 +250,8 @@ impl Window {
         (self.slots[self.index(position)].end - self.encoded_start) as usize
     }
 
-    /// Makes the slot wait for a ruling from the reviewer.
-    pub fn accuse(&mut self, position: Position) {
-        let slot = self.slot_mut(position);
-        (slot.weighed, slot.needs) = (true, 1);
-        self.accused.push(position);
-    }
-
-    pub fn pop_accused(&mut self) -> Option<Position> {
-        self.accused.pop()
+    pub fn slot(&self, position: Position) -> &Slot {
+        &self.slots[self.index(position)]
     }
 
     pub fn slot_mut(&mut self, position: Position) -> &mut Slot {

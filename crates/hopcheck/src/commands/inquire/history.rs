@@ -1,7 +1,7 @@
 //! `hopcheck history`.
 
 use crate::commands::remote::Server;
-use crate::output::{Escaped, Plain, Printer};
+use crate::output::{Escaped, Exit, Plain, Printer};
 use hopcheck_api::HistoryRequest;
 use hopcheck_model::{At, Notice, Prefix, Verdict};
 use serde_json::value::RawValue;
@@ -55,6 +55,7 @@ struct HistoryFields {
     sets_intents: bool,
     left_out: usize,
     next: Option<String>,
+    owed: Option<u64>,
     retained_from: Option<u64>,
 }
 
@@ -80,6 +81,10 @@ impl Args {
             request.cursor.clear();
             for text in lines {
                 let line: HistoryFields = serde_json::from_str(&text)?;
+                if let Some(owed) = line.owed.filter(|_| printer.exit() == Exit::Safe) {
+                    let why = format!("verdicts are owed ({owed}), and may have that result");
+                    crate::commands::answers::admit_incomplete(printer, &why);
+                }
                 if let Some(next) = line.next {
                     request.cursor = next;
                     continue;
@@ -88,6 +93,9 @@ impl Args {
                     eprintln!(
                         "note: older changes can't be searched; the history starts at position {oldest}"
                     );
+                    continue;
+                }
+                if line.owed.is_some() {
                     continue;
                 }
                 found += 1;

@@ -32,7 +32,7 @@ impl CutArgs {
     }
 }
 
-/// Follow final verdicts in position order, and late findings
+/// Follow verdicts in position order, with late findings and the lines that settle owed verdicts
 #[derive(clap::Args)]
 pub struct WatchArgs {
     #[command(flatten)]
@@ -52,12 +52,15 @@ impl WatchArgs {
             has_printed |= !entries.is_empty();
             entries.iter().try_for_each(|entry| match entry {
                 // Nothing was judged there, so it is no verdict.
+                Watched::Settled(it) if it.detail.as_deref() == Some(hopcheck_api::NEW_INTENTS) => {
+                    Ok(())
+                }
                 Watched::Verdict(it) if it.detail.as_deref() == Some(hopcheck_api::NEW_INTENTS) => {
                     let position = it.position.unwrap_or_default();
                     eprintln!("the intents were replaced at position {position}");
                     Ok(())
                 }
-                Watched::Verdict(verdict) => printer.verdict(verdict),
+                Watched::Verdict(verdict) | Watched::Settled(verdict) => printer.verdict(verdict),
                 Watched::Notice(notice) => printer.late_finding(notice),
             })?;
             printer.flush()

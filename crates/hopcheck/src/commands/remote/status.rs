@@ -4,7 +4,7 @@ use super::Server;
 use crate::output::{Escaped, Plain, Printer};
 use comfy_table::{Table, presets};
 use hopcheck_cluster::message::{
-    BaseStatus, BlindCause, HeldStatus, NodeStatus, ReplicaStatus, Restore, Status,
+    BaseStatus, BlindCause, HeldStatus, NodeStatus, OwedStatus, ReplicaStatus, Restore, Status,
 };
 use hopcheck_model::{Name, Seq};
 use indicatif::{HumanBytes, HumanCount};
@@ -59,6 +59,7 @@ impl Display for Overview<'_> {
         };
         writeln!(f, "{health} The leader is {leader}.")?;
         writeln!(f, "Position {position}, lag {lag}, retained from {retained_from}.")?;
+        self.owed(f)?;
         self.releases(f)?;
         if self.0.history_cut_short {
             writeln!(f, "The history is shorter than `[retention]` asks; `max_mib` limits it.")?;
@@ -109,6 +110,18 @@ impl Display for Overview<'_> {
 
 impl Overview<'_> {
     /// Says nothing unless an upgrade is under way.
+    fn owed(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some(OwedStatus { steps, first, age_us, done_in_us }) = self.0.owed else {
+            return Ok(());
+        };
+        let age_s = age_us / 1_000_000;
+        write!(f, "Verdicts owed: {steps}. The first, at position {first}, is {age_s} s old. ")?;
+        match done_in_us {
+            Some(us) => writeln!(f, "All should be settled in {} s.", us.div_ceil(1_000_000)),
+            None => writeln!(f, "Their number isn't falling."),
+        }
+    }
+
     fn releases(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (Status { nodes, format, .. }, mut names) = (self.0, BTreeMap::<_, Vec<_>>::new());
         for NodeStatus { name, release, .. } in nodes {

@@ -75,7 +75,7 @@ async fn watch(target: &Target, from: Position, sightings: &Mutex<Vec<Sighting>>
     let note = |entries: Vec<Watched>| {
         let through = entries.iter().rev().find_map(|entry| match entry {
             Watched::Verdict(verdict) => verdict.position,
-            Watched::Notice(_) => None,
+            Watched::Notice(_) | Watched::Settled(_) => None,
         });
         sightings.lock().extend(through.map(|it| Sighting { through: it.0, at: Instant::now() }));
         Ok(())
