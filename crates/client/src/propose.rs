@@ -29,6 +29,9 @@ pub struct Proposal {
     /// The lines are reports, so the step is recorded whatever its verdict.
     pub ungated: bool,
     pub deadline: Option<Duration>,
+    /// With `ungated`: answer `unknown` (`owed`) if the lines are acknowledged and have no verdict after this long.
+    /// Proposing them again without this gives their verdicts.
+    pub release: Option<Duration>,
     /// As in [`SessionOptions`](crate::SessionOptions).
     pub key: Option<Key>,
     /// Likewise.
@@ -51,7 +54,7 @@ impl Client {
     /// The same, but an atomic step's witnesses are copied for a line only when that is taken.
     pub async fn propose_lazily(
         &self,
-        Proposal { dry_run, atomic, ungated, deadline, key, will_confirm, log }: Proposal,
+        Proposal { dry_run, atomic, ungated, deadline, release, key, will_confirm, log }: Proposal,
         lines: &[(u64, Bytes)],
     ) -> Result<impl Iterator<Item = (u64, Verdict)> + use<>, Error> {
         let (attempt, key) = (rand::random(), key.map(String::from).unwrap_or_default());
@@ -63,7 +66,7 @@ impl Client {
             attempt,
             key,
             deadline_ms: None,
-            release_ms: None,
+            release_ms: release.map(crate::millis),
             sending: rand::random(),
         };
         let mut requests = vec![ProposeRequest { options: Some(options), ..Default::default() }];
@@ -93,9 +96,11 @@ impl Client {
             let mut verdicts: Vec<(u64, Verdict)> = Vec::new();
             let mut shared = Witnesses::default();
             let mut joiner = hopcheck_api::VerdictJoiner::default();
-            while let Some(mut response) = responses.message().await? {
+            while (release.is_none() || verdicts.len() < lines.len())
+                && let Some(mut response) = responses.message().await?
+            {
                 joiner.join(&mut response.verdicts);
-                for message in response.verdicts {
+                for message in response.verdicts.into_iter().filter(|it| !it.settles) {
                     let mut verdict = message.decode_verdict().map_err(Error::from)?;
                     if atomic {
                         shared = (take(&mut verdict.violations), take(&mut verdict.suspected));

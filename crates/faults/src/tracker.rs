@@ -65,7 +65,7 @@ impl Tracker {
 
     /// Whether the log has gone on since its last round.
     pub fn is_behind(&self, head: &Head) -> bool {
-        !self.has_begun(head) || self.register.through < head.stored
+        !self.has_begun(head) || self.register.through < head.settled()
     }
 
     /// Whether it has had a round on this base, and so knows whether that [is large](Self::is_large).
@@ -73,7 +73,7 @@ impl Tracker {
         self.has_begun && self.register.base == head.base
     }
 
-    /// Follows the steps through `to`, whose verdicts must be stored. In small tables it does so
+    /// Follows the steps through `to`, whose verdicts must be stored, and not as owed. In small tables it does so
     /// exactly until it `is_late`. It follows probes through the rest.
     pub fn advance(
         &mut self,

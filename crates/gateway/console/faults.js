@@ -20,6 +20,7 @@ function gapsIn(lines) {
   const why = (gap) =>
     gap.audited_at !== undefined ? `the changes since position ${count(gap.audited_at)} haven't been audited`
     : gap.unaudited ? "the base hasn't been audited yet"
+    : gap.verdicts_owed ? "verdicts are owed"
     : gap.blind_spots ? BLIND
     : gap.unmodelled_switches ? UNMODELLED : "some destinations weren't looked at";
   return lines.filter((line) => line.incomplete).map(why);
@@ -72,7 +73,7 @@ function heading({ id, cause, opened, cleared, blast, waiver, expected, pages, b
 async function livesOf(id) {
   const lines = [];
   for (const cleared of [false, true]) lines.push(...(await get("faults", { quick: true, cleared, id }, 8000)));
-  const isUnaudited = lines.some((it) => it.incomplete && (it.unaudited || it.too_complex));
+  const isUnaudited = lines.some((it) => it.incomplete && (it.unaudited || it.verdicts_owed || it.too_complex));
   return { lives: lines.filter((it) => it.id), gaps: listOf(gapsIn(lines)), isUnaudited };
 }
 

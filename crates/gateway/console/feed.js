@@ -15,7 +15,10 @@ const ALL_SHOWN = 20;
 
 let othersKept = OTHERS_KEPT;
 
-const row = (entry, asOf) => track(verdictRow(entry), entry, asOf);
+const isNotice = (entry) => !entry.result || entry.settles;
+const placeOf = (entry) => entry.stands_at ?? entry.position;
+
+const row = (entry, asOf) => (entry.settles ? verdictRow(entry) : track(verdictRow(entry), entry, asOf));
 
 /** They take no position, so no watch has them. Each goes above the position that it was judged on. Returns the last one's number. */
 async function addTurnedDown(list, seen, through) {
@@ -91,14 +94,15 @@ export function startFeed(latestStatus) {
     const again = await span(Math.max(shown, retained_from + 1), Math.min(shown, stored), 0);
     const entries = [...again, ...(await span(from, stored, stored - shown > ALL_SHOWN ? 5 : null))];
     if (stored < shown) return;
-    const noticesAt = (position) => entries.filter((it) => !it.result && it.position === position);
-    const fresh = [...noticesAt(shown).slice(noticesSeen), ...entries.filter((it) => it.position > shown)];
+    const noticesAt = (position) => entries.filter((it) => isNotice(it) && placeOf(it) === position);
+    const fresh = [...noticesAt(shown).slice(noticesSeen), ...entries.filter((it) => placeOf(it) > shown)];
     [through, noticesSeen] = [stored, noticesAt(stored).length];
     const gap = from > shown + 1 && gapRow(shown + 1, from - 1);
     if (gap) list.prepend(gap);
-    for (const entry of fresh) list.prepend(row(entry, asOf));
+    // The row of a change that was owed is redrawn. An alarm gets a new one too, since that may be far down by now.
+    for (const entry of fresh.filter((it) => !it.settles || it.result === "unsafe")) list.prepend(row(entry, asOf));
     trim(list);
-    if (gap || fresh.some((it) => !it.result)) noteNews();
+    if (gap || fresh.some(isNotice)) noteNews();
     if (fresh.some((it) => it.violations?.length)) noteFinding();
     if (gap) await gap.fill();
   };

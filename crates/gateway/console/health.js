@@ -33,6 +33,7 @@ function summarise(status) {
   const isMute = status.webhooks.some((it) => it.failure && !it.former);
   const troubles = [
     paging && `and paging for ${count(paging)} ${paging > 1 ? "faults" : "fault"}`,
+    status.owed && `and owing ${count(status.owed.steps)} ${status.owed.steps > 1 ? "verdicts" : "verdict"}`,
     down.length && `with ${down.join(", ")} down`,
     isMute && "but a webhook isn't taking alerts",
   ].filter(Boolean);
@@ -62,10 +63,17 @@ function lagOfSources({ lag_us: lagUs, may_be_fast: mayBeFast }) {
   return lagUs ? [`Most sources are ${(lagUs / 1e6).toFixed(1)} s behind. ${cause}`] : [];
 }
 
+function debts({ owed }) {
+  if (!owed) return [];
+  const end = owed.done_in_us === null ? "Their number isn't falling" : `All should be settled in ${Math.ceil(owed.done_in_us / 1e6)} s`;
+  return [`Verdicts owed: ${count(owed.steps)}. The first is ${Math.floor(owed.age_us / 1e6)} s old. ${end}.`];
+}
+
 function doubts(status) {
   const waits = (held) => held.waits_for.map(([name, seq]) => `${name} seq ${seq}`).join(", ");
   return [
     status.webhooks.flatMap((it, index) => (it.failure ? [`${it.former ? "Former webhook" : "Webhook"} ${index + 1} fails: ${it.failure}`] : [])),
+    debts(status),
     lagOfSources(status.time),
     status.stale.map((it) => `${it.switch} is stale`),
     status.held.map((it) => `${it.switch} seq ${it.seq} waits for ${waits(it)}`),

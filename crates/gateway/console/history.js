@@ -39,7 +39,8 @@ export function startHistory(latestStatus) {
     listed += found.length;
     list.append(...found.flatMap((it) => rowsOf(it, asOf)));
     const start = page.retained_from ? ` The history starts at position ${count(page.retained_from)}.` : "";
-    note.textContent = `${count(listed)} found${page.next ? " so far" : ""}.${start}${unjudged}`;
+    const owed = page.owed ? ` Verdicts are owed (${count(page.owed)}), and may have that result.` : "";
+    note.textContent = `${count(listed)} found${page.next ? " so far" : ""}.${start}${owed}${unjudged}`;
     if (!page.next) return;
     const more = () => addPage({ ...page.query, cursor: page.next }, isAsked, ++searches);
     list.appendChild(listRow(badge("more", "doubt"), "List earlier ones", "", more)).className = "more";

@@ -23,6 +23,9 @@ export const track = (item, entry, asOf) => (entry.result && !entry.turned_down 
 
 const keyOf = (entry) => JSON.stringify([entry.position, entry.switch ?? null, entry.seq ?? null]);
 
+/** A change that is owed is listed as unknown until it is settled. */
+const unlisted = (entry) => (entry.reason === "owed" ? { ...entry, result: "safe", reason: undefined, standing: undefined } : entry);
+
 function doubt(items) {
   for (const item of items.filter((it) => it.classList.contains("safe"))) {
     item.classList.replace("safe", "unconfirmed");
@@ -62,7 +65,7 @@ export function keepStanding(list, latestStatus, { redraw, query = () => ({}), o
     try {
       const [lines, retainedFrom] = await linesOf(items, query());
       for (const item of items.filter((it) => it.isConnected)) {
-        const entry = lines.get(keyOf(item.entry)) ?? item.entry;
+        const entry = lines.get(keyOf(item.entry)) ?? unlisted(item.entry);
         item.asOf = asOf;
         if (entry.position < retainedFrom) doubt([item]);
         else if (item.classList.contains("unconfirmed") || JSON.stringify(entry) !== JSON.stringify(item.entry)) redraw(item, entry, asOf);

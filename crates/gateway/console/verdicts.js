@@ -22,6 +22,8 @@ function label(entry) {
   if (!entry.result) return ["notice", "doubt"];
   if (entry.turned_down) return ["turned down", "bad"];
   const standing = standingOf(entry);
+  if (entry.settles) return [`settled: ${standing}`, TONES[standing]];
+  if (entry.reason === "owed" && standing === "unknown") return ["owed", "doubt"];
   const word = standing === entry.result ? standing : { unsafe: "unsafe later", unknown: "unchecked" }[standing];
   return [word ?? standing, TONES[standing]];
 }
@@ -56,7 +58,7 @@ export function verdictRow(entry, note = count(entry.position)) {
   const [word, tone] = label(entry);
   const item = listRow(badge(word, tone), what, note, () => open(entry));
   item.classList.toggle("safe", word === "safe");
-  item.dataset.position = entry.position;
+  item.dataset.position = entry.stands_at ?? entry.position;
   return item;
 }
 
@@ -141,7 +143,7 @@ onShow("verdict", async (fields, isWanted) => {
     const [entry, trouble] = await asked.catch((error) => [shown, error.message]);
     // Drawing the same text again would undo a selection in it.
     if (!isWanted() || JSON.stringify([entry, trouble]) === JSON.stringify([shown, problem])) continue;
-    if (entry.result === shown.result) showFacts(entry, trouble);
+    if (entry.result === shown.result && entry.reason === shown.reason) showFacts(entry, trouble);
     else showEntry(entry);
     [shown, problem] = [entry, trouble];
   }

@@ -44,7 +44,7 @@ pub(crate) async fn answer(
     let worker = peer.worker.clone();
     let responses = if has_steps {
         let response = |it| Ok(Response { verdicts: vec![it], rest: SubmitResponse::default() });
-        let verdicts = stream::once(steps::verdicts(worker, settings, changes, 0));
+        let verdicts = steps::verdicts(worker, settings, changes, 0);
         verdicts.map_ok(move |all| stream::iter(all).map(response)).try_flatten().boxed()
     } else {
         let file = stream::iter([Ok(SubmitRequest { changes, ..SubmitRequest::default() })]);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use futures::channel::mpsc;
 use futures::stream::BoxStream;
-use futures::{FutureExt, SinkExt, StreamExt, TryFutureExt, TryStreamExt, future, stream};
+use futures::{FutureExt, SinkExt, StreamExt, TryStreamExt, future, stream};
 use hopcheck_api::{Change, Heading, SubmitRequest, Verdict};
 use hopcheck_messages::Attempt;
 use hopcheck_model::Reason;
@@ -22,7 +22,7 @@ use tonic::Status;
 
 use crate::call;
 use crate::core::{LineVerdict, Mode, Response, Settings};
-use crate::withheld::Withheld;
+use crate::withheld::{Batches, Withheld, batches};
 use crate::worker::Worker;
 
 /// How many recorded steps may wait for their verdicts while later ones are sent.
@@ -33,18 +33,20 @@ pub(crate) fn begin(changes: &[Change]) -> bool {
     changes.first().is_some_and(|it| step_of(&it.json).is_some())
 }
 
-/// A verdict for each line, in any order. `offset` lines of the submission have gone before.
-pub(crate) async fn verdicts(
+/// `offset` lines of the submission have gone before.
+pub(crate) fn verdicts(
     worker: Arc<Worker>,
     settings: Settings,
     changes: Vec<Change>,
     offset: u64,
-) -> Result<Vec<LineVerdict>, Status> {
-    let (verdicts, (open, rests)) = (Withheld::default(), mpsc::channel(0));
-    let sending = send((&worker, &settings), changes, offset, &verdicts, open);
-    let reading =
-        rests.map(Ok).try_for_each_concurrent(MOST_OPEN, |it| verdicts.gather(it)).boxed();
-    verdicts.until(future::try_join(sending, reading).map_ok(drop), (&worker, &settings)).await
+) -> Batches {
+    batches(changes.len(), (worker.clone(), settings.clone()), move |verdicts| async move {
+        let (open, rests) = mpsc::channel(0);
+        let sending = send((&worker, &settings), changes, offset, &verdicts, open);
+        let reading =
+            rests.map(Ok).try_for_each_concurrent(MOST_OPEN, |it| verdicts.gather(it)).boxed();
+        future::try_join(sending, reading).await.map(drop)
+    })
 }
 
 /// Gives each step's further responses to `open`, once it is recorded.

@@ -168,19 +168,13 @@ impl Ledger {
         Ok(steps)
     }
 
-    /// The verdicts that a notice has [`settled`](Notice::settled), less those of steps that are no longer retained.
-    pub fn settled_by(&self, notice: &Notice) -> Result<Vec<(Placed, Judgement)>, Error> {
-        let steps = self.steps_at(&notice.settled)?;
-        let (Some(first), Some(last)) = (steps.first(), steps.last()) else {
-            return Ok(Vec::new());
+    /// The verdicts that a notice has [`settled`](Notice::settled). They may be retained for longer than their steps.
+    pub fn settled_by(&self, notice: &Notice) -> Result<BTreeMap<Position, Judgement>, Error> {
+        let Some((&first, &last)) = notice.settled.first().zip(notice.settled.last()) else {
+            return Ok(BTreeMap::new());
         };
-        // They are logged after their steps, so retention can't have dropped them first.
-        let pages =
-            self.state().pages(Stream::Exceptions, first.position..=last.position, usize::MAX);
-        let is_wanted = |position| notice.settled.binary_search(&position).is_ok();
-        let mut verdicts = exceptions_in(pages, is_wanted, false)?;
-        let judged = |it: Placed| verdicts.remove(&it.position).map(|verdict| (it, verdict));
-        Ok(steps.into_iter().filter_map(judged).collect())
+        let pages = self.state().pages(Stream::Exceptions, first..=last, usize::MAX);
+        exceptions_in(pages, |position| notice.settled.binary_search(&position).is_ok(), false)
     }
 
     /// The verdict of the step at a position, or `None` if it isn't stored yet. It may be owed.

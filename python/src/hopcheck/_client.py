@@ -1,4 +1,5 @@
 import contextlib
+import itertools
 import json
 import math
 import os
@@ -7,6 +8,7 @@ import secrets
 import threading
 import time
 import warnings
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import replace
 from datetime import UTC, datetime, timedelta
@@ -18,7 +20,7 @@ from urllib.parse import parse_qs, urlencode
 from hopcheck._changes import Change, Expect, Op
 from hopcheck._clock import Clock
 from hopcheck._errors import Error, Incomplete, NoPlan, Rejected, Unreachable
-from hopcheck._gateways import Gateways, Interrupted, Log, blocks_of
+from hopcheck._gateways import Gateways, Interrupted, Log, blocks_of, grace_after
 from hopcheck._logs import Logs
 from hopcheck._verdicts import Clearance, Cut, Found, Json, Notice, Trace, Verdict, Violation
 
@@ -159,6 +161,40 @@ class Client:
             return self._submit(changes, flags, deadline_ms, key)
         with _repeating(lambda: self._withhold(verdicts)):
             return self._submit(changes, flags, deadline_ms, key, verdicts=verdicts)
+
+    def report(
+        self, changes: Iterable[Change], *, atomic: bool = False, release_ms: int = 50
+    ) -> Iterator[Verdict]:
+        """Records changes that are installed, and lets no slow verdict hold up the others.
+
+        It yields an answer for each, in the same order. One that is recorded and has no verdict
+        after `release_ms` is `owed`. A verdict that `settles` each of those follows, through any
+        outage. They are settled even if the iteration stops. After a restore it raises `Rejected`.
+        """
+        changes = list(changes)
+        path = _path("changes", atomic=atomic, release_ms=release_ms, sending=_attempt())
+        body, grace_s, log = _body(changes), 0.0, None
+        # How often each is owed, by position, switch and `seq`.
+        owed: Counter[tuple[object, ...]] | None = None
+        while owed is None or owed.total():
+            try:
+                log = log or self._gateways.followed_log(math.inf)
+                grace_s = grace_after(body, grace_s)
+                with self._gateways.open("POST", path, body, math.inf, grace_s, log) as response:
+                    lines = map(Verdict.from_json, _objects(blocks_of(response)))
+                    if owed is None:
+                        first = list(itertools.islice(lines, len(changes)))
+                        owed = Counter((it.position, it.switch, it.seq) for it in first if it.owed)
+                        yield from first
+                    # After a failure, a first answer of the next call may settle one.
+                    for it in lines:
+                        if not it.owed and owed[it.position, it.switch, it.seq] > 0:
+                            owed[it.position, it.switch, it.seq] -= 1
+                            yield Verdict.from_json(it.raw | {"settles": True})
+            except Interrupted:
+                continue
+            if owed.total():
+                raise Error("the gateway's answer ended with verdicts still owed")
 
     def _withhold(self, verdicts: list[Verdict]) -> None:
         """The caller can't wait for a change before it has its verdict, so that mustn't run out."""
@@ -357,7 +393,8 @@ class Client:
         """The changes that meet every condition, the latest first, fetched as they are needed.
 
         `prefix` picks those with an operation whose prefix overlaps it, or with `exact`, is it.
-        It warns if `start` is older than the retained history.
+        It warns if `start` is older than the retained history, or if verdicts are owed that may
+        have one of the `results`.
         """
         query = {"switch": switch, "prefix": prefix, "exact": exact, "result": ",".join(results)}
         query |= {"sender": sender, "turned_down": turned_down}
@@ -370,6 +407,8 @@ class Client:
             if start and "retained_from" in last:
                 oldest = last["retained_from"]
                 warnings.warn(f"the history starts at position {oldest}", stacklevel=2)
+            if "owed" in last:
+                warnings.warn("verdicts are owed, and may have that result", stacklevel=2)
             cursor = last.get("next")
 
     def show(
@@ -452,8 +491,8 @@ class Client:
 
         Those with `beyond_audit` come last: an audit leaves out a prefix that is lost everywhere.
         `quick` answers from what is tracked, without an audit. Last lines with `incomplete` say
-        that there may be more, and why: `unaudited`, `too_complex`, `blind_spots` or
-        `unmodelled_switches`.
+        that there may be more, and why: `unaudited`, `too_complex`, `blind_spots`,
+        `verdicts_owed` or `unmodelled_switches`.
         """
         return self._get("faults", quick=quick)
 
@@ -490,7 +529,9 @@ class Client:
         return self._get("network")[0]
 
     def watch(self, start: At | None = None, until: At | None = None) -> Iterator[Verdict | Notice]:
-        """Final verdicts and notices in position order, each once, through any outage.
+        """Verdicts and notices in position order, each once, through any outage.
+
+        A change that has no verdict after a second is `owed`, and a later notice `settles` it.
 
         Both bounds are inclusive. `start=0` is all that is retained, and the default is whatever
         comes after the iteration has begun. After a restore comes a notice that is `restored`, and
@@ -511,9 +552,10 @@ class Client:
                             resume = raw["restored"]["resume"]
                             start, skip, log = resume["from"], resume["skip"], resume["log"]
                         else:
-                            skip = skip + 1 if raw["position"] == start else 1
-                            start = raw["position"]
-                        yield (Verdict if "result" in raw else Notice).from_json(raw)
+                            place = raw.get("stands_at", raw["position"])
+                            start, skip = place, skip + 1 if place == start else 1
+                        is_verdict = "result" in raw and "settles" not in raw
+                        yield (Verdict if is_verdict else Notice).from_json(raw)
                         if os.getpid() != pid:
                             raise Interrupted("the connection is the parent process's")
                     return

@@ -131,7 +131,7 @@ class Gateways:
         while True:
             try:
                 if not log and stays:
-                    log = self._followed_log(until)
+                    log = self.followed_log(until)
                 with self.open(method, path, body, until, grace_s, log, may_overrun) as response:
                     if meant and not meant.name:
                         if not (name := response.getheader(_LINEAGE)):
@@ -145,7 +145,7 @@ class Gateways:
                 if time.monotonic() >= until:
                     raise Unreachable(str(error)) from error
 
-    def _followed_log(self, until: float) -> str | None:
+    def followed_log(self, until: float) -> str | None:
         """A gateway with no leader names none, since it may have missed a restore."""
         address = self._current
         try:
@@ -267,6 +267,11 @@ class Gateways:
         if not others or _is_ready(address):
             return None
         return next(filter(_is_ready, others), None)
+
+
+def grace_after(body: bytes, last_s: float) -> float:
+    """How long a gateway may be silent over a body, if it had `last_s` in the last try."""
+    return max(len(body) * _GRACE_A_BYTE_S, 2 * last_s)
 
 
 def blocks_of(response: HTTPResponse) -> Iterator[bytes]:

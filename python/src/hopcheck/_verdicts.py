@@ -102,8 +102,18 @@ class Verdict:
 
     @property
     def final(self) -> bool:
-        """False for `deadline` and `held`: send the change again for its final verdict."""
-        return not (self.result == "unknown" and self.reason in ("deadline", "held"))
+        """False for `deadline`, `held` and `owed`: send the change again for its final verdict."""
+        return not (self.result == "unknown" and self.reason in ("deadline", "held", "owed"))
+
+    @property
+    def owed(self) -> bool:
+        """The change is recorded, and a later verdict `settles` it."""
+        return self.result == "unknown" and self.reason == "owed"
+
+    @property
+    def settles(self) -> bool:
+        """It is of an earlier change that was `owed`, and is not its switch's latest verdict."""
+        return bool(self.raw.get("settles", False))
 
     def __bool__(self) -> bool:
         """The same as `passed`, so that `if verdict:` can't wave an unsafe change through."""
@@ -150,10 +160,11 @@ class Found:
 
 @dataclass(frozen=True, slots=True)
 class Notice:
-    """A late finding, the withdrawal of a suspicion, or news of a restore, in a watch."""
+    """In a watch: a late finding, a withdrawn suspicion, a settled verdict or news of a restore."""
 
     late: bool
     position: int
+    """Where it stands in the watch."""
     switch: str
     seq: int
     violations: tuple[Violation, ...]
@@ -161,10 +172,14 @@ class Notice:
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
-        witnesses = _witnesses(raw, "violations")
-        return cls(
-            raw.get("late", False), raw["position"], raw["switch"], raw["seq"], witnesses, raw
-        )
+        position, witnesses = raw.get("stands_at", raw["position"]), _witnesses(raw, "violations")
+        switch, seq = raw["switch"] or "", raw["seq"] or 0
+        return cls(raw.get("late", False), position, switch, seq, witnesses, raw)
+
+    @property
+    def settles(self) -> Verdict | None:
+        """The verdict of an earlier change, which the watch gave as `owed`."""
+        return Verdict.from_json(self.raw) if self.raw.get("settles") else None
 
     @property
     def restored(self) -> bool:

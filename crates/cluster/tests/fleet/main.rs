@@ -20,6 +20,7 @@ mod lines;
 mod lone_leader;
 mod near_limits;
 mod orders;
+mod owed;
 mod past_retention;
 mod pending;
 mod questions;

@@ -132,7 +132,9 @@ impl Ring {
     /// Waits for every answer, and compares those given and those stored with the whole engine's.
     pub fn check(&mut self, world: &mut World) {
         world.run_until("all is answered", World::is_answered);
-        world.run_until("all is stored", |it| it.ledger.head().stored == it.ledger.head().position);
+        world.run_until("all is stored", |it| {
+            it.ledger.head().settled() == it.ledger.head().position
+        });
         let checked = self.judged.last_key_value().map_or(Position(0), |(position, _)| *position);
         let gist = |it: &Verdict| (it.result, it.kinds(), it.expected);
         for stored in world.ledger.verdicts(checked) {

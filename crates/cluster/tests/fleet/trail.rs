@@ -12,7 +12,7 @@ use crate::{THREE, upset};
 
 const TINY: Room = Room { kept: 1, tried: 2, wide: 1, replayed: 2 };
 
-fn start(seed: u64, verifiers: usize, shards: Option<usize>, room: Room) -> (World, Ring) {
+pub fn start(seed: u64, verifiers: usize, shards: Option<usize>, room: Room) -> (World, Ring) {
     let ring = Ring::new(seed);
     let mut world = World::new(seed, ring.network.clone(), shards);
     // Every step is left to the pool, and some take many slices.

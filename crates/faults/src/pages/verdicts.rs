@@ -1,4 +1,4 @@
-//! Samples the witnesses of verdicts and late findings. Young ones wait in the ledger, and cost nothing.
+//! Samples the witnesses of verdicts, settled ones too, and late findings. Young ones wait in the ledger, and cost nothing.
 
 use std::collections::VecDeque;
 
@@ -89,6 +89,19 @@ impl Reading {
         for notice in noted.iter().map(|it| &it.notice).filter(|it| it.late && !it.audit) {
             samples.extend(late_samples(ledger, notice, last)?);
         }
+        // Those after `through` have been read above, or will be.
+        let mut settled = Vec::new();
+        for notice in noted.iter().rev().map(|it| &it.notice) {
+            if settled.len() < MOST_KEPT {
+                let all = ledger.settled_by(notice)?.into_iter().rev();
+                let own = all.filter(|it| ledger.oldest() < it.0 && it.0 <= self.through);
+                own.for_each(|(at, it)| settled.extend(counted(&it, counts).map(|it| (at, it))));
+            }
+        }
+        for (position, witness) in settled.into_iter().rev() {
+            let opened = Moment { position, unix_ms: last.unix_ms, ..Moment::default() };
+            samples.push(Sample::of_verdict(witness, opened, &network));
+        }
         let is_cut_short = noted.len() == ROUND_NOTICES;
         self.notices = if is_cut_short { noted[ROUND_NOTICES - 1].number } else { last.notices };
         self.through = self.through.max(last.stored);
@@ -97,8 +110,16 @@ impl Reading {
     }
 }
 
-/// The newest of the retained witnesses after `from` that count, newest first. A suspected finding
-/// stands on its cut too. If it never existed, it won't last.
+/// A suspected finding stands on its cut too. If it never existed, it won't last.
+fn counted(
+    judgement: &Judgement,
+    counts: impl Fn(&Judgement, &Violation) -> bool,
+) -> impl Iterator<Item = Violation> {
+    let found = judgement.violations.iter().filter(move |it| counts(judgement, it));
+    found.chain(&judgement.suspected).cloned()
+}
+
+/// The newest of the retained witnesses after `from` that count, newest first.
 fn witnesses(
     ledger: &Ledger,
     from: Position,
@@ -109,8 +130,7 @@ fn witnesses(
     while from < to && all.len() < MOST_KEPT {
         let before = from.max(Position(to.0.saturating_sub(STRETCH)));
         for (position, judgement) in ledger.exceptions(before.next()..=to)?.into_iter().rev() {
-            let found = judgement.violations.iter().filter(|it| counts(&judgement, it));
-            all.extend(found.chain(&judgement.suspected).map(|it| (position, it.clone())));
+            all.extend(counted(&judgement, &counts).map(|it| (position, it)));
         }
         to = before;
     }

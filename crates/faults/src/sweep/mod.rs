@@ -207,7 +207,7 @@ pub enum Origin {
 impl Sweep {
     /// One that goes up to the last verdict. It reads the ledger's files.
     pub fn new(ledger: &Ledger, debts: Debts, now_ms: u64) -> Result<Self, Error> {
-        Self::up_to(ledger.head().stored, ledger, debts, now_ms)
+        Self::up_to(ledger.head().settled(), ledger, debts, now_ms)
     }
 
     /// Likewise up to a position, through which all verdicts are stored.

@@ -98,6 +98,14 @@ impl LineVerdict {
         }
     }
 
+    pub fn settles(&self) -> bool {
+        match self {
+            Self::Safe { .. } => false,
+            Self::Encoded(it) => it.settles,
+            Self::Witnessed { own, .. } | Self::Packed { own, .. } => own.settles,
+        }
+    }
+
     pub fn outcome(&self) -> api::Outcome {
         match self {
             Self::Safe { .. } => api::Outcome::Safe,

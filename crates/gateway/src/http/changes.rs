@@ -1,6 +1,7 @@
 //! The calls that take a file of changes as their body.
 
 use std::io::Cursor;
+use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::{Body, Bytes};
@@ -17,10 +18,10 @@ use tonic::Status;
 
 use super::{Answer, JSON_LINES, Nothing, Problem, Query, Shared, lines, object};
 use crate::core::{LineVerdict, Mode, Settings};
-use crate::grpc::FileSize;
+use crate::grpc::{FileSize, micros};
 use crate::questions::json;
 use crate::server::Peer;
-use crate::withheld::Withheld;
+use crate::withheld::{Batches, Withheld, batches};
 use crate::{call, steps};
 
 /// A long file goes to the core in parts, so that it is pushed back like any stream.
@@ -36,25 +37,37 @@ pub(super) struct Options {
     atomic: bool,
     will_confirm: bool,
     deadline_ms: Option<u64>,
+    release_ms: Option<u64>,
     attempt: u64,
     key: String,
     sending: u64,
     offset: u32,
 }
 
-async fn verdicts_of(
+fn verdicts_of(
     peer: &Peer,
     mode: Mode,
-    &Options { attempt, ref key, sending, deadline_ms, atomic, offset, will_confirm, .. }: &Options,
+    &Options {
+        attempt,
+        ref key,
+        sending,
+        deadline_ms,
+        release_ms,
+        atomic,
+        offset,
+        will_confirm,
+        ..
+    }: &Options,
     changes: Vec<Change>,
-) -> Result<Vec<LineVerdict>, Status> {
+) -> Batches {
     let settings = Settings {
         is_in_hand: true,
         will_confirm,
+        release_us: micros(release_ms),
         ..peer.settings(mode, attempt, key, sending, deadline_ms)
     };
     if !atomic && steps::begin(&changes) {
-        return steps::verdicts(peer.worker.clone(), settings, changes, offset.into()).await;
+        return steps::verdicts(peer.worker.clone(), settings, changes, offset.into());
     }
     // A call takes no part while it has no room, and a deadline counts from when a line is taken.
     let is_whole = mode.takes_whole_input() || deadline_ms.is_some();
@@ -62,8 +75,8 @@ async fn verdicts_of(
     let parts: Vec<_> =
         changes.chunks(if is_whole { usize::MAX } else { PART_LINES }).map(part).collect();
     let responses = call::answer(peer.worker.clone(), settings.clone(), stream::iter(parts));
-    let verdicts = Withheld::default();
-    verdicts.until(verdicts.gather(responses), (&peer.worker, &settings)).await
+    let gather = |verdicts: Arc<Withheld>| async move { verdicts.gather(responses).await };
+    batches(changes.len(), (peer.worker.clone(), settings), gather)
 }
 
 pub(super) async fn submit(
@@ -92,12 +105,13 @@ pub(super) async fn submit(
         let number = offset + numbers[(verdict.id() - offset - 1) as usize];
         line_of(verdict, number)
     };
-    let mut verdicts = verdicts_of(&peer, mode, &options, changes).await?;
+    let mut batches = verdicts_of(&peer, mode, &options, changes);
+    let mut verdicts = batches.try_next().await?.unwrap_or_default();
     if verdicts.len() != count {
         return Err(Status::internal("some lines got no verdict; send them again").into());
     }
     let bytes: usize = verdicts.iter().map(LineVerdict::bytes).sum();
-    if bytes <= WHOLE_ANSWER_BYTES {
+    if bytes <= WHOLE_ANSWER_BYTES && !(options.release_ms.is_some() && mode.takes_reports()) {
         let write = move || {
             verdicts.sort_by_key(LineVerdict::id);
             lines(verdicts.into_iter().map(line_of))
@@ -105,14 +119,19 @@ pub(super) async fn submit(
         return Ok(aside_if(bytes > BATCH_BYTES, write).await);
     }
     // Each line of an atomic step has all its witnesses, so the whole text may not fit in memory.
+    // And the lines that settle owed verdicts follow as they come.
     let texts = gateway.questions.stream(async move |out| {
         verdicts.sort_by_key(LineVerdict::id);
-        let (mut lines, mut text) = (verdicts.into_iter().map(line_of), String::new());
-        while let Some(line) = lines.next() {
-            text.extend([&line, "\n"]);
-            if text.len() >= BATCH_BYTES || lines.len() == 0 {
-                drop(out.send(Ok(std::mem::take(&mut text))).await);
+        let mut next = Some(verdicts);
+        while let Some(verdicts) = next {
+            let (mut lines, mut text) = (verdicts.into_iter().map(&line_of), String::new());
+            while let Some(line) = lines.next() {
+                text.extend([&line, "\n"]);
+                if text.len() >= BATCH_BYTES || lines.len() == 0 {
+                    drop(out.send(Ok(std::mem::take(&mut text))).await);
+                }
             }
+            next = batches.try_next().await?;
         }
         Ok(())
     });

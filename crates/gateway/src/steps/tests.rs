@@ -65,8 +65,9 @@ async fn send_file(mode: Mode, takes_ms: impl Fn(u64) -> u64) -> (u64, u64) {
         let json = format!(r#"{{"step": {id}, "switch": "a", "seq": {id}, "ops": []}}"#);
         Change { id, json: json.into() }
     };
+    let mut batches = verdicts(worker.clone(), settings, (1..=STEPS).map(line).collect(), 0);
     let verdicts = tokio::select! {
-        all = verdicts(worker.clone(), settings, (1..=STEPS).map(line).collect(), 0) => all.unwrap(),
+        all = batches.next() => all.unwrap().unwrap(),
         never = lead(&worker, takes_ms) => match never {},
     };
     let encoded = Response { verdicts, rest: Default::default() }.encode().verdicts;

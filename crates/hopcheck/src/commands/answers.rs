@@ -14,6 +14,7 @@ struct IncompleteLine {
     blind_count: usize,
     unaudited: bool,
     audited_at: Option<u64>,
+    verdicts_owed: bool,
 }
 
 /// Parses an answer, and admits what its last lines say that it lacks. Returns false with it if it was
@@ -31,6 +32,7 @@ pub fn parse_lines<T: DeserializeOwned>(
             blind_count,
             unaudited,
             audited_at,
+            verdicts_owed,
         } = serde_json::from_str(&line)?;
         printer.admit_too_complex(&too_complex);
         printer.admit_unmodelled(unmodelled_switches);
@@ -43,8 +45,15 @@ pub fn parse_lines<T: DeserializeOwned>(
             };
             admit_incomplete(printer, &format!("{lack}; leave out --quick to wait for one"));
         }
-        is_complete &=
-            unaudited || !too_complex.is_empty() || unmodelled_switches > 0 || blind_count > 0;
+        if verdicts_owed {
+            let why = "verdicts are owed, so histories and faults beyond the audit may be old";
+            admit_incomplete(printer, why);
+        }
+        is_complete &= unaudited
+            || verdicts_owed
+            || !too_complex.is_empty()
+            || unmodelled_switches > 0
+            || blind_count > 0;
     }
     let parsed = lines.iter().map(|line| serde_json::from_str(line));
     Ok((parsed.collect::<Result<_, _>>()?, is_complete))

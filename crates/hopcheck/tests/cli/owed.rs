@@ -7,7 +7,8 @@ use std::sync::mpsc::{self, Receiver};
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
-use crate::harness::{Background, Cluster, PATIENCE, brief, change, hopcheck, route};
+use crate::harness::webhook::Pager;
+use crate::harness::{Background, Cluster, PATIENCE, brief, change, eventually, hopcheck, route};
 
 /// A command whose lines are read as they come.
 struct Running {
@@ -100,4 +101,49 @@ fn a_change_that_is_settled_as_safe_exits_with_0() {
     signal_verifiers(&cluster, Signal::SIGCONT);
     assert_eq!(briefs(&submit.next(1)), ["1: tor1 1 safe settles"]);
     submit.exits(0);
+}
+
+#[test]
+fn a_file_of_steps_goes_on_past_one_that_is_owed() {
+    let cluster = Cluster::fabric(&[]);
+    signal_verifiers(&cluster, Signal::SIGSTOP);
+    let steps = loop_and_repair().replace(r#""seq":1"#, r#""step":1,"seq":1"#);
+    let steps = steps.replace(r#""seq":2"#, r#""step":2,"seq":2"#);
+    let submit = Running::start(&cluster, &["submit", "--release-ms", "20", "-"], &steps);
+    assert_eq!(briefs(&submit.next(2)), OWED);
+    signal_verifiers(&cluster, Signal::SIGCONT);
+    assert_eq!(briefs(&submit.next(2)), SETTLED);
+    submit.exits(1);
+}
+
+#[test]
+fn watch_and_history_pass_what_is_owed_and_a_restarted_cluster_settles_it_and_pages() {
+    let mut cluster = Cluster::fabric(&[]);
+    let mut pager = Pager::of(&cluster, "0s");
+    signal_verifiers(&cluster, Signal::SIGSTOP);
+    let lines = change("spine1", 1, &[route("10.1.2.0/24", &["t1"])]) + &change("spine1", 2, &[]);
+    Running::start(&cluster, &["submit", "--release-ms", "0", "-"], &lines).next(2);
+    let all = ["--from", "0", "--until", "2"];
+    assert_eq!(briefs(&cluster.run("watch", &all, "").exits(3).json()), OWED);
+    assert_eq!(briefs(&cluster.run("history", &[], "").json()), OWED);
+    assert!(cluster.run("history", &["--result", "unsafe"], "").exits(3).stdout.is_empty());
+    let owed = &cluster.status()["owed"];
+    assert!(owed["steps"] == 2 && owed["first"] == 1 && owed["age_us"].as_u64() > Some(999_999));
+
+    signal_verifiers(&cluster, Signal::SIGKILL);
+    cluster.stop();
+    cluster.resume();
+    eventually("all is settled", || (cluster.status()["lag"] == 0).then_some(()));
+    pager.until("firing", "loop");
+    let lines = eventually("watch has it", || {
+        Some(cluster.run("watch", &all, "")).filter(|it| it.json().len() == 4)
+    });
+    let lines = lines.exits(1).json();
+    assert_eq!([briefs(&lines[..2]), briefs(&lines[2..])], [OWED, SETTLED]);
+    assert!(lines[2..].iter().all(|it| it["stands_at"] == 2));
+    let alarm = lines.iter().find(|it| it["result"] == "unsafe").unwrap();
+    let hops = alarm["violations"][0]["paths"][0]["hops"].as_array().unwrap();
+    assert!(hops.iter().any(|it| it["switch"] == "spine1" && it["seq"] == 1), "{alarm}");
+    let found = cluster.run("history", &["--result", "unsafe"], "").exits(0).json();
+    assert_eq!(briefs(&found), ["1: spine1 1 unsafe loop"]);
 }

@@ -20,7 +20,9 @@ pub fn all(ledger: &Ledger, plain: &Plain, random: &mut Generator) -> Result<(),
         (head.position, head.stored, head.notices)
     );
     let oldest = ledger.oldest();
-    assert!(oldest <= head.stored, "a verdict that isn't stored has lost its checkpoint");
+    let owed = plain.exceptions.iter().filter(|it| it.1.is_owed()).map(|it| *it.0);
+    assert_eq!((ledger.owed(), progress.settled), (owed.collect(), head.settled()));
+    assert!(oldest <= head.settled(), "a verdict that isn't stored has lost its checkpoint");
     assert!(matches!(ledger.cut(head.position.next()), Err(Error::NotReached { .. })));
     repeats(ledger, plain)?;
     let between = [(); 2].map(|()| Position(random.rng.random_range(oldest.0..=head.position.0)));
@@ -70,10 +72,19 @@ fn history(
     random: &mut Generator,
 ) -> Result<(), Error> {
     assert_eq!(sparse(ledger.cut(after)?), plain.cut(after));
+    let (switch, cut) = (random.switch(), plain.cut(after));
+    assert_eq!(ledger.seq_at(switch, after)?, cut.get(&switch).copied().unwrap_or_default());
     let steps: Vec<_> = plain.steps.iter().filter(|it| it.position > after).cloned().collect();
     assert_eq!(ledger.steps(after).collect::<Result<Vec<_>, _>>()?, steps);
     for placed in &steps {
         assert_eq!(ledger.verdict(placed.position)?, plain.verdict(placed.position));
+    }
+    let some = Vec::from_iter(steps.iter().filter(|_| random.rng.random_bool(0.3)).cloned());
+    let found = ledger.steps_at(&Vec::from_iter(some.iter().map(|it| it.position)))?;
+    assert!(found == some || after < ledger.oldest());
+    for notice in plain.notices.iter().filter(|it| it.position > after).map(|it| &it.notice) {
+        let settled = notice.settled.iter().map(|it| (*it, plain.exceptions[it].clone()));
+        assert!(ledger.settled_by(notice)? == settled.collect() || after < ledger.oldest());
     }
     let stored = steps.into_iter().filter(|it| it.position <= plain.head.stored);
     let verdicts: Vec<_> =

@@ -1,5 +1,6 @@
 //! Seeded random entries, over so few keys that they often collide.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hopcheck_ledger::{Batch, Entry, Placed, Rules};
@@ -18,12 +19,16 @@ pub struct Generator {
     pub position: Position,
     pub unix_us: u64,
     seqs: Vec<Seq>,
+    /// The positions that have had an exception, and those whose last was `owed`.
+    judged: BTreeSet<Position>,
+    owed: Vec<Position>,
 }
 
 impl Generator {
     pub fn new(seed: u64) -> Self {
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        Self { rng, position: Position(0), unix_us: 1 << 50, seqs: vec![Seq(0); 5] }
+        let (judged, owed) = Default::default();
+        Self { rng, position: Position(0), unix_us: 1 << 50, seqs: vec![Seq(0); 5], judged, owed }
     }
 
     pub fn start(&self) -> Entry {
@@ -57,10 +62,18 @@ impl Generator {
                 self.batch(steps)
             }
             70..85 => {
-                let exceptions = (0..self.rng.random_range(0..6))
+                let mut exceptions: Vec<_> = (0..self.rng.random_range(0..6))
                     .map(|_| (self.recent_position(), self.judgement()))
                     .collect();
-                Entry::Verdicts { through: self.recent_position(), exceptions }
+                let through = self.recent_position();
+                let settled = Vec::from_iter(self.owed.extract_if(.., |_| self.rng.random()));
+                exceptions.extend(settled.into_iter().map(|it| (it, self.judgement())));
+                self.judged.extend(exceptions.iter().map(|it| it.0));
+                if self.rng.random() && self.judged.insert(through) {
+                    exceptions.push((through, Judgement::owed()));
+                    self.owed.push(through);
+                }
+                Entry::Verdicts { through, exceptions }
             }
             85..92 => {
                 let notice = Notice { switch: self.name(), ..Notice::default() };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopcheck_ledger::{Base, Entry, Head, Noted, Placed, Setup};
-use hopcheck_model::{Judgement, Network, Op, Position, Seq, Step, SwitchId, Tables};
+use hopcheck_model::{Judgement, Network, Notice, Op, Position, Seq, Step, SwitchId, Tables};
 
 #[derive(Default)]
 pub struct Plain {
@@ -40,11 +40,23 @@ impl Plain {
                 self.head.setup = Some(self.setup(self.head.position));
             }
             (Entry::Verdicts { through, exceptions }, _) => {
+                let mut settled = Vec::new();
                 for (position, judgement) in exceptions {
-                    if position > self.head.stored {
+                    if self.exceptions.get(&position).is_some_and(Judgement::is_owed) {
+                        self.exceptions.insert(position, judgement);
+                        settled.push(position);
+                    } else if position > self.head.stored {
                         self.exceptions.entry(position).or_insert(judgement);
                     }
                 }
+                settled.sort();
+                if !settled.is_empty() {
+                    let notice =
+                        Notice { position: self.head.position, settled, ..Notice::default() };
+                    self.apply(&Entry::Notices(vec![notice]));
+                }
+                self.head.first_owed =
+                    self.exceptions.iter().find(|it| it.1.is_owed()).map(|it| *it.0);
                 self.head.stored = self.head.stored.max(through);
             }
             (Entry::Notices(notices), _) => {

@@ -344,9 +344,12 @@ impl<'a> Driver<'a> {
 async fn sweep(serving: &Background<'_>, errand: Errand) -> Answer {
     let (_held, started) = (serving.node.ledger.hold_present(), Instant::now());
     let answer = async {
+        // What a sweep finds to be owed lasts, so it goes by real verdicts. No snapshot waits for a whole backlog.
+        let (mut progress, stored) =
+            (serving.node.ledger.progress(), serving.node.ledger.head().stored);
+        progress.wait_for(|it| it.settled >= stored).await.map(drop).map_err(|_| Stop::Retry)?;
         let at = serving.ask(Question::Snapshot).await?.position;
-        let mut progress = serving.node.ledger.progress();
-        progress.wait_for(|it| it.stored >= at).await.map(drop).map_err(|_| Stop::Retry)?;
+        progress.wait_for(|it| it.settled >= at).await.map(drop).map_err(|_| Stop::Retry)?;
         let stored_at = Instant::now();
         let swept = errand.swept();
         let uninstalled = serving.leadership.until(move |it| it.uninstalled(swept, at)).await?;

@@ -134,12 +134,13 @@ fn page(
                 replies.push(Reply::Late(notice));
                 continue;
             }
-            let settled = ledger.settled_by(&notice)?;
-            settled_bytes += settled.iter().map(|it| bytes_of(&it.0, &it.1)).sum::<usize>();
-            let lines = settled
-                .into_iter()
-                .flat_map(|(placed, it)| lines_of(&placed, it).collect::<Vec<_>>());
-            replies.push(Reply::Settled(notice.position, lines.collect()));
+            let (mut settled, mut lines) = (ledger.settled_by(&notice)?, Vec::new());
+            for placed in ledger.steps_at(&notice.settled)? {
+                let judgement = settled.remove(&placed.position).ok_or(Error::Interrupted)?;
+                settled_bytes += bytes_of(&placed, &judgement);
+                lines.extend(lines_of(&placed, judgement));
+            }
+            replies.push(Reply::Settled(notice.position, lines));
             if settled_bytes >= PAGE_BYTES {
                 return Ok((replies, place));
             }

@@ -181,7 +181,7 @@ impl<'a> Director<'a> {
                 match entry {
                     Watched::Verdict(verdict) => all.push(verdict),
                     Watched::Settled(it) => {
-                        let is_own = |owed: &&mut Verdict| {
+                        let is_own = |owed: &&mut hopcheck_model::Verdict| {
                             (owed.position, &owed.switch, owed.seq)
                                 == (it.position, &it.switch, it.seq)
                         };

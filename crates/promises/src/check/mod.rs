@@ -19,6 +19,7 @@ mod waivers;
 
 pub(crate) use answers::gist;
 pub(crate) use owed::as_settled;
+pub(crate) use reads::split_off_beyond_audit;
 
 use crate::record::{Event, Record};
 use history::History;

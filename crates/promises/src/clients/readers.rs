@@ -1,13 +1,18 @@
 //! Clients that only read.
 
 use super::{Actor, insist};
+use crate::check::split_off_beyond_audit;
 use crate::record::{Event, Id, Mode, Search, Way};
 use crate::world::{LEAVES, Switch, Switch::Leaf};
 use hopcheck_api::{AuditRequest, FaultsRequest, HistoryRequest, TablesRequest, TablesResponse};
 use hopcheck_client::{Error, Watched};
-use hopcheck_model::{Outcome, Position};
+use hopcheck_model::{Fault, Outcome, Position};
 use rand::prelude::*;
 use serde_json::{Value, json};
+
+fn parse_faults(lines: Vec<String>) -> Result<Vec<Fault>, Error> {
+    lines.iter().map(|it| Ok(serde_json::from_str(it)?)).collect()
+}
 
 impl Actor<'_> {
     /// One watch, through every fault.
@@ -240,9 +245,7 @@ impl Actor<'_> {
     pub(super) async fn audit_once(&self) -> bool {
         let (id, _) = self.begin(Way::Audit, Vec::new());
         let lines = self.client.lines(async |mut stub| stub.audit(AuditRequest {}).await).await;
-        let parse =
-            |lines: Vec<String>| lines.iter().map(|it| Ok(serde_json::from_str(it)?)).collect();
-        let faults = lines.map(|lines| self.of_the_cut(id, lines)).and_then(parse);
+        let faults = lines.map(|lines| self.of_the_cut(id, lines)).and_then(parse_faults);
         self.end(id, faults.map(|faults| Event::Audited(id, faults)))
     }
 
@@ -251,7 +254,15 @@ impl Actor<'_> {
         let (id, _) = self.begin(way, Vec::new());
         let request = FaultsRequest { cleared: way == Way::ClearedFaults, quick: false };
         let lines = self.client.lines(async |mut stub| stub.faults(request).await);
-        self.end(id, lines.await.map(|lines| Event::Replied(id, self.of_the_cut(id, lines))))
+        let mut lines = lines.await.map(|lines| self.of_the_cut(id, lines));
+        let is_marked = |it: &mut String| it.contains(r#""verdicts_owed""#);
+        if lines.as_mut().is_ok_and(|it| it.pop_if(is_marked).is_some()) {
+            // It vouches only for what an audit has.
+            let audited = lines.map(|it| split_off_beyond_audit(&it).0).and_then(parse_faults);
+            self.end(id, audited.map(|faults| Event::Audited(id, faults)));
+            return false;
+        }
+        self.end(id, lines.map(|lines| Event::Replied(id, lines)))
     }
 
     /// Only an outage excuses a question from being answered, and only then does this give `false`.

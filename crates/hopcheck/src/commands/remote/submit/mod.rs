@@ -63,6 +63,7 @@ impl Args {
         let mut input = Input::open(&self.changes)?;
         printer.report_to(&self.reports)?;
         let deadline = self.deadline_ms.map(Duration::from_millis);
+        let release = self.release_ms.map(Duration::from_millis);
         let Self { dry_run, if_safe, atomic, .. } = self;
         // A pipe's status is its last command's, so this would pass for one that had failed.
         let is_empty_pipe = if_safe && self.changes.as_os_str() == "-" && input.peek()?.is_none();
@@ -72,15 +73,16 @@ impl Args {
         // A gated change's lineage is for the `wait`, `confirm` and `undo` that follow.
         let will_confirm = self.will_confirm || if_safe && log.is_some();
         if dry_run || atomic || steps::begin(&mut input)? {
+            let ungated = !if_safe;
             let proposal =
-                Proposal { dry_run, atomic, ungated: !if_safe, deadline, key, will_confirm, log };
+                Proposal { dry_run, atomic, ungated, deadline, release, key, will_confirm, log };
             steps::submit(&client, proposal, input, printer).await?;
         } else {
             let options = SessionOptions {
                 if_safe,
                 will_confirm,
                 deadline,
-                release: self.release_ms.map(Duration::from_millis),
+                release,
                 key,
                 log,
                 keeps_resyncs_to_their_log: true,

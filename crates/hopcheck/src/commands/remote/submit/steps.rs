@@ -3,9 +3,10 @@
 use super::locate;
 use crate::output::{Printer, progress};
 use bytes::Bytes;
-use hopcheck_client::{Client, Proposal};
+use hopcheck_client::{Client, MeantLog, Proposal};
 use hopcheck_model::input::{Input, ReadError};
-use hopcheck_model::{Reason, json};
+use hopcheck_model::{Reason, Verdict, json};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// Stands for the lines that couldn't be read. It is refused, and the step that they may belong to with it.
@@ -45,20 +46,31 @@ pub(super) async fn submit(
         !proposal.dry_run || calls.len() == 1,
         "{file} has several steps, and a dry run takes one; use `check`, or import two folders"
     );
-    for lines in calls {
-        let spinner = progress::spinner("judging");
-        let verdicts = client.propose_lazily(proposal.clone(), lines).await;
+    // A step that is owed is asked for again once all have been sent, and only of the log that has it.
+    let mut calls = VecDeque::from_iter(calls.into_iter().map(|lines| (lines, None)));
+    while let Some((lines, owed_by)) = calls.pop_front() {
+        let (settles, mut own) = (owed_by.is_some(), proposal.clone());
+        own.log = owed_by.or(own.log).or_else(|| own.release.map(|_| MeantLog::default()));
+        own.release.take_if(|_| settles);
+        let (spinner, log) = (progress::spinner("judging"), own.log.clone());
+        let verdicts = client.propose_lazily(own, lines).await;
         drop(spinner);
         // A step that is too large must not keep the later reports from the cluster.
         let Ok(verdicts) = verdicts.map_err(|it| failure.get_or_insert(it.into())) else {
             continue;
         };
+        let mut is_owed = false;
         for (line, verdict) in verdicts.filter(|it| it.0 <= last) {
             if verdict.unknown_reason() == Some(Reason::Deadline) {
                 proposal.deadline = Some(Duration::ZERO);
             }
-            printer.verdict(&locate(verdict, &file, line))?;
+            is_owed |= verdict.is_owed();
+            if !settles || verdict.is_final() {
+                printer.verdict(&locate(Verdict { settles, ..verdict }, &file, line))?;
+            }
         }
+        calls.extend(is_owed.then_some((lines, log)));
+        printer.flush()?;
     }
     failure.map_or(Ok(()), Err)
 }
