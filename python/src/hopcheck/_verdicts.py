@@ -172,7 +172,7 @@ class Notice:
 
     @classmethod
     def from_json(cls, raw: Json) -> Self:
-        position, witnesses = raw.get("stands_at", raw["position"]), _witnesses(raw, "violations")
+        position, witnesses = raw.get("stands_at") or raw["position"], _witnesses(raw, "violations")
         switch, seq = raw["switch"] or "", raw["seq"] or 0
         return cls(raw.get("late", False), position, switch, seq, witnesses, raw)
 
