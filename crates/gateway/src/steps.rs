@@ -33,16 +33,16 @@ pub(crate) fn begin(changes: &[Change]) -> bool {
     changes.first().is_some_and(|it| step_of(&it.json).is_some())
 }
 
-/// `offset` lines of the submission have gone before.
+/// `offset` lines of the submission have gone before, and `waited_us` is as in a [`SubmitRequest`].
 pub(crate) fn verdicts(
     worker: Arc<Worker>,
     settings: Settings,
     changes: Vec<Change>,
-    offset: u64,
+    (offset, waited_us): (u64, u64),
 ) -> Batches {
     batches(changes.len(), (worker.clone(), settings.clone()), move |verdicts| async move {
         let (open, rests) = mpsc::channel(0);
-        let sending = send((&worker, &settings), changes, offset, &verdicts, open);
+        let sending = send((&worker, &settings), changes, (offset, waited_us), &verdicts, open);
         let reading =
             rests.map(Ok).try_for_each_concurrent(MOST_OPEN, |it| verdicts.gather(it)).boxed();
         future::try_join(sending, reading).await.map(drop)
@@ -53,7 +53,7 @@ pub(crate) fn verdicts(
 async fn send(
     (worker, settings): (&Arc<Worker>, &Settings),
     changes: Vec<Change>,
-    offset: u64,
+    (offset, waited_us): (u64, u64),
     verdicts: &Withheld,
     mut open: mpsc::Sender<BoxStream<'static, Result<Response, Status>>>,
 ) -> Result<(), Status> {
@@ -81,7 +81,7 @@ async fn send(
         let attempt = Attempt { line, ..settings.attempt };
         line += changes.len() as u64;
         let own = Settings { mode, attempt, acks: true, ..settings.clone() };
-        let request = SubmitRequest { changes, ..SubmitRequest::default() };
+        let request = SubmitRequest { changes, waited_us, ..SubmitRequest::default() };
         let mut responses = call::answer(worker.clone(), own, stream::iter([Ok(request)])).boxed();
         // The verdict of a step that is sent again may wait for the later one that has replaced it.
         let mut is_recorded = false;

@@ -172,14 +172,15 @@ class Client:
         outage. They are settled even if the iteration stops. After a restore it raises `Rejected`.
         """
         changes = list(changes)
-        path = _path("changes", atomic=atomic, release_ms=release_ms, sending=_attempt())
-        body, grace_s, log = _body(changes), 0.0, None
+        query = {"atomic": atomic, "release_ms": release_ms, "sending": _attempt()}
+        body, grace_s, log, began = _body(changes), 0.0, None, time.monotonic()
         # How often each is owed, by position, switch and `seq`.
         owed: Counter[tuple[object, ...]] | None = None
         while owed is None or owed.total():
             try:
                 log = log or self._gateways.followed_log(math.inf)
                 grace_s = grace_after(body, grace_s)
+                path = _path("changes", **query, waited_us=round((time.monotonic() - began) * 1e6))
                 with self._gateways.open("POST", path, body, math.inf, grace_s, log) as response:
                     lines = map(Verdict.from_json, _objects(blocks_of(response)))
                     if owed is None:

@@ -2,7 +2,7 @@
 
 use hopcheck_cluster::Room;
 use hopcheck_cluster::message::Answer;
-use hopcheck_model::{Op, Position};
+use hopcheck_model::{Op, Outcome, Position};
 use rand::Rng;
 
 use crate::trail::start;
@@ -64,7 +64,11 @@ fn a_repeat_of_an_owed_change_waits_for_its_verdict_even_at_the_gate() {
     change.ops.push(Op::Clear);
     world.submit(change);
     world.run_until("other operations are refused", |it| !it.sent[22].1.is_empty());
-    assert!(matches!(world.sent.pop().unwrap().1[..], [Answer::Refused(_)]));
+    let answers = world.sent.pop().unwrap().1;
+    assert!(
+        matches!(&answers[..], [Answer::Judged(it)] if it.result == Outcome::Refused),
+        "{answers:?}"
+    );
     world.set_pools(usize::MAX);
     ring.check(&mut world);
 }
