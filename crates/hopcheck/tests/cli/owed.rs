@@ -121,7 +121,8 @@ fn watch_and_history_pass_what_is_owed_and_a_restarted_cluster_settles_it_and_pa
     let mut cluster = Cluster::fabric(&[]);
     let mut pager = Pager::of(&cluster, "0s");
     signal_verifiers(&cluster, Signal::SIGSTOP);
-    let lines = change("spine1", 1, &[route("10.1.2.0/24", &["t1"])]) + &change("spine1", 2, &[]);
+    let lines = change("spine1", 1, &[route("10.1.2.0/24", &["t1"])])
+        + &change("spine1", 2, &[route("10.1.1.0/24", &["t1"])]);
     Running::start(&cluster, &["submit", "--release-ms", "0", "-"], &lines).next(2);
     let all = ["--from", "0", "--until", "2"];
     assert_eq!(briefs(&cluster.run("watch", &all, "").exits(3).json()), OWED);

@@ -43,13 +43,15 @@ fn a_judged_change_shows_its_verdict_behind_one_that_has_none_and_after_a_failov
     });
     // No shard has to look at this one.
     cluster.submit(&change("tor2", 1, &[])).exits(0);
-    assert_eq!(found(&cluster, &[]), ["tor2 1 safe", "tor1 1 unknown deadline"]);
+    eventually("it is owed", || (cluster.status()["stored"] == 2).then_some(()));
+    assert_eq!(found(&cluster, &[]), ["tor2 1 safe", "tor1 1 unknown owed"]);
 
     // A verdict that was told is in the log, so the new leader has it with no verifier.
     cluster.change_leader();
-    assert_eq!(found(&cluster, &[]), ["tor2 1 safe", "tor1 1 unknown deadline"]);
+    assert_eq!(found(&cluster, &[]), ["tor2 1 safe", "tor1 1 unknown owed"]);
 
     verifiers.iter().for_each(|it| cluster.restart(it));
+    cluster.submit(&stuck).exits(0);
     cluster.run("watch", &["--from", "1", "--until", "2"], "").exits(0);
     assert_eq!(found(&cluster, &[]), ["tor2 1 safe", "tor1 1 safe"]);
 }
