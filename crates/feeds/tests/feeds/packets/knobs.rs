@@ -116,6 +116,7 @@ impl Lab {
             files.extend(dump(node, name, as_text));
             let more = [
                 ("neigh.json", "ip -j neigh show nud all"),
+                ("fdb.json", "bridge -j fdb show"),
                 ("qdisc.txt", "tc qdisc"),
                 ("sysctl4.txt", "sysctl net.ipv4.conf"),
             ];
@@ -273,6 +274,9 @@ fn forward_chain(rules: &str) -> String {
 fn a_rule_that_needs_both_directions_is_in_doubt_beside_ecmp() {
     let scripts = [
         on_spines(&forward_chain("ct state invalid drop")),
+        on_spines(&forward_chain(
+            "iifname to-a accept; tcp flags & (syn | ack) == syn drop; ct state invalid drop",
+        )),
         on_spines(&forward_chain("ct state established accept; iifname to-a accept; drop")),
         on_spines(&forward_chain("ct state vmap { new : accept, established : accept }; drop")),
         on_spines("iptables-legacy -A FORWARD -m conntrack --ctstate INVALID -j DROP"),
@@ -299,8 +303,7 @@ fn it_is_firm_on_a_router_that_no_flow_goes_round() {
         on_spines(&forward_chain("ip daddr 10.9.0.0/16 ct state invalid drop")),
         format!("a: {invalid}\nb: {invalid}"),
         format!(
-            "{}\na: ip route replace 10.1.2.0/24 via 10.0.1.1\nb: ip route replace 10.1.1.0/24 via 10.0.1.3",
-            on_spines(&invalid)
+            "s1: {invalid}\na: ip route replace 10.1.2.0/24 via 10.0.1.1\ns2: ip link del to-a\nb: ip route replace 10.1.1.0/24 via 10.0.1.3"
         ),
     ];
     play(Lab::with_two_spines, HOST, true, &scripts.each_ref().map(String::as_str));
@@ -318,14 +321,119 @@ fn many_such_rules_for_other_flows_leave_it_firm() {
 #[test]
 fn ecmp_in_another_table_counts_only_if_a_rule_looks_there() {
     let apart = format!(
-        "{}
+        "s1: {}
         a: ip route replace 10.1.2.0/24 via 10.0.1.1
         b: ip route replace 10.1.1.0/24 via 10.0.1.3
-        a: ip route add 10.1.2.0/24 table 100 nexthop via 10.0.1.1 nexthop via 10.0.2.1",
-        on_spines(&forward_chain("ct state invalid drop"))
+        b: ip link del s2
+        b: ip route add 10.1.1.0/24 table 100 nexthop via 10.0.1.3 nexthop via 10.1.2.10",
+        forward_chain("ct state invalid drop")
     );
     play(Lab::with_two_spines, HOST, true, &[&apart]);
-    play(Lab::with_two_spines, HOST, false, &[&format!("{apart}\na: ip rule add lookup 100")]);
+    let asked = format!("{apart}\nb: ip rule add lookup 100");
+    play(Lab::with_two_spines, HOST, false, &[&asked]);
+}
+
+/// `a` sends by `s1`, and `b` by `s2`.
+const CROSSED: &str = "a: ip route replace 10.1.2.0/24 via 10.0.1.1
+    b: ip route replace 10.1.1.0/24 via 10.0.2.3";
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn it_is_in_doubt_if_single_paths_differ_by_direction() {
+    let invalid = format!("s1: {}", forward_chain("ct state invalid drop"));
+    let scripts = [
+        format!("{invalid}\n{CROSSED}"),
+        format!("{invalid}\n{CROSSED}\na: ip route del 10.1.2.0/24; ip route add default via 10.0.1.1"),
+        format!(
+            "{invalid}\n{CROSSED}\na: ip route add default via 10.0.1.1 table 9; ip rule add iif lan lookup 9
+            a: ip route replace 10.1.2.0/24 via 10.0.2.1"
+        ),
+    ];
+    play(Lab::with_two_spines, HOST, false, &scripts.each_ref().map(String::as_str));
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn so_it_is_if_the_choice_is_three_switches_away() {
+    let lab = Lab::new(&["s1", "m", "n"]);
+    let line = ["a", "s1", "m", "n", "b"];
+    for (n, pair) in line.windows(2).enumerate() {
+        let [near, far] = [0, 1].map(|it| format!("10.0.{n}.{it}/31"));
+        lab.cable([pair[0], "east", &near], [pair[1], "west", &far]);
+        lab.sh(pair[0], &format!("ip route add 10.1.2.0/24 via 10.0.{n}.1"));
+        lab.sh(pair[1], &format!("ip route add 10.1.1.0/24 via 10.0.{n}.0"));
+    }
+    lab.sh("s1", &forward_chain("ct state invalid drop"));
+    lab.must_agree(HOST, true, Lab::connects);
+    lab.cable(["a", "short", "10.0.9.0/31"], ["b", "short", "10.0.9.1/31"]);
+    lab.sh(
+        "b",
+        "echo 1 > /proc/sys/net/ipv4/fib_multipath_hash_policy
+        ip route replace 10.1.1.0/24 nexthop via 10.0.3.0 nexthop via 10.0.9.0",
+    );
+    lab.must_agree(HOST, false, Lab::connects);
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn so_it_is_if_two_routers_reach_the_same_hosts_or_the_outside() {
+    let invalid = forward_chain("ct state invalid drop");
+    // `s1` and `b` both lead to `h2`, which stands for the outside.
+    let lab = Lab::new(&["s1"]);
+    lab.cable(["a", "s1", "10.0.1.0/31"], ["s1", "to-a", "10.0.1.1/31"]);
+    lab.cable(["a", "b", "10.0.2.0/31"], ["b", "to-a", "10.0.2.1/31"]);
+    lab.cable(["s1", "wan", "10.9.0.1/24"], ["h2", "other", "10.9.0.10/24"]);
+    lab.sh("h2", "ip route replace default via 10.9.0.1");
+    lab.sh("a", "ip route add default via 10.0.2.1");
+    lab.sh("s1", "ip route add 10.1.1.0/24 via 10.0.1.0; ip route add default via 10.9.0.10");
+    lab.sh("b", "ip route add 10.1.1.0/24 via 10.0.2.0; ip route add default via 10.1.2.10");
+    lab.sh("b", &invalid);
+    lab.must_agree(HOST, false, Lab::connects);
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn so_it_is_for_what_comes_out_of_a_tunnel_and_goes_into_one() {
+    let lab = Lab::with_two_spines();
+    let ends = [("a", 1), ("b", 2), ("s1", 3)];
+    let underlay = [
+        "ip route add 10.9.0.0/24 via 10.0.1.1",
+        "ip route add 10.9.0.0/24 via 10.0.1.3",
+        "ip route add 10.9.0.1 via 10.0.1.0; ip route add 10.9.0.2 via 10.0.1.2",
+    ];
+    for ((node, own), routes) in ends.into_iter().zip(underlay) {
+        lab.sh(node, &format!("ip addr add 10.9.0.{own}/32 dev lo; {routes}
+            ip link add vx address 02:00:00:00:00:0{own} up type vxlan id 7 local 10.9.0.{own} dstport 4789 nolearning"));
+        for (_, far) in ends.into_iter().filter(|it| it.0 != node) {
+            lab.sh(node, &format!("bridge fdb add 02:00:00:00:00:0{far} dev vx dst 10.9.0.{far}
+                ip neigh add 10.9.0.{far} lladdr 02:00:00:00:00:0{far} dev vx nud noarp extern_learn"));
+        }
+    }
+    let tunnel = |node, rack, end| {
+        lab.sh(
+            node,
+            &format!("ip route replace 10.1.{rack}.0/24 via 10.9.0.{end} dev vx onlink proto bgp"),
+        );
+    };
+    [("a", 2, 2), ("b", 1, 1), ("s1", 1, 1), ("s1", 2, 2)]
+        .iter()
+        .for_each(|it| tunnel(it.0, it.1, it.2));
+    ends.iter().for_each(|it| lab.sh(it.0, &forward_chain("ct state invalid drop")));
+    lab.must_agree(HOST, true, Lab::connects);
+    tunnel("a", 2, 3);
+    lab.must_agree(HOST, false, Lab::connects);
+}
+
+#[needs("root", "ip", "nft", "iptables-legacy")]
+#[test]
+fn so_it_is_if_a_computed_mark_shows_the_replies() {
+    let scripts = [
+        "iifname to-a ct mark set numgen inc mod 3 offset 1 accept; ct mark != 0 accept; drop",
+        "iifname to-a meta mark set numgen inc mod 3 offset 1 ct mark set meta mark accept; ct mark != 0 accept; drop",
+        "iifname to-a ct mark set ct mark or 1 ct mark set ct mark or 2; ct mark 3 accept; drop",
+    ];
+    let scripts = scripts.map(|it| on_spines(&forward_chain(it)));
+    play(Lab::with_two_spines, HOST, false, &scripts.each_ref().map(String::as_str));
 }
 
 #[needs("root", "ip", "nft", "iptables-legacy")]
