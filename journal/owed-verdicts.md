@@ -1,0 +1,58 @@
+# Owed verdicts
+
+A model developer wrote this.
+
+## The problem
+
+Ten seconds after a full-size wave, a lost pod had left 67% of all changes with no verdict. Most of those were narrow changes that had been judged in a millisecond.
+A traced trial put 68% of their wait down to their own switch's slow step, since verdicts come in `seq` order. In other incidents it was 27 to 96%, apart from `dragonfly`.
+
+One slow step also pinned the stored mark. So `watch`, pages and late findings stopped, retention dropped nothing, and the leader's window of a million steps would have filled in 50 s.
+
+## Two clocks
+
+| | who decides | when | stored |
+|---|---|---|---|
+| A client's `owed` | The gateway | The call's `release_ms` | No |
+| The ledger's `owed` | The leader | A second after the commit | Yes |
+
+They are independent. An acknowledged step is in the log, so some leader will judge it, and that is all that a client's `owed` promises. Storing each would have added two records to every step that takes 50 ms.
+
+## At the gateway
+
+A line is answered `owed` only when it is first in its switch's lane. So nothing can overtake that answer, and a line whose verdict comes while it waits is never owed.
+It stays open, and goes to each new leader as a repeat. It leaves its call's window, or 16,000 slow changes would stop the call from being read.
+
+An acknowledgement used to wait longer the more steps the leader had, up to 50 ms. Behind one slow step that is always the case, which would have put off each `owed`. It now goes by the steps that await theirs.
+
+## In the ledger
+
+| option | why it lost |
+|---|---|
+| Give up after 30 s, as the trial did | It called 12,593 of a pod's changes `too_complex` |
+| Keep one mark, and have `watch` invent `owed` lines | Two watchers would disagree, and a resumed watch counts lines |
+| A new sort of entry, with the verdict inside a notice | History, repeats and pages would each have to look in two places |
+| A notice for each step | An outage makes up to a million, and pages read a thousand a round |
+| **A second exception for the same position** | Chosen. Every reader gets the real verdict with no change, and only `watch` asks for the first |
+
+The ledger adds one notice for every 256 steps that an entry settles, and `watch` spells it out. No type of entry changed, so old folders open as they are.
+
+The window knows the cut at each of its positions, and a witness needs that. For a step that has left the window, the ledger looks up just the witness's switches. A whole cut would read a segment's placings for each verdict.
+
+## Which `position` a settling line has
+
+A late finding's `position` is where it stands in `watch`, and it spells out its cut. That would be 6,000 numbers in each of a pod's 12,000 lines.
+So a settling line keeps its change's own position, which names the cut, and is the same on the call and in `watch`. There it also has `stands_at`.
+The price is that a watcher over HTTP must count by `stands_at` when it resumes.
+
+`watch --until` doesn't wait for what is owed, as it doesn't for late findings. It would otherwise hang on an idle cluster for as long as the slowest step.
+
+## What still waits
+
+- **Sweeps and the fault tracker.** We first meant to treat `owed` as they treat `too_complex`. But a sweep's debts last: a step that "may have lost" a prefix and turns out safe would page for good. So they stop at the first owed step.
+  First pages don't need them, and sample settled verdicts too. An alert can't end meanwhile. `faults` waits 2 s, and then gives the audit with a line that says what may be old.
+- **The rewind floor,** if the step is timed, since it has yet to be weighed. A rewind's findings about other steps go out, and those about an owed one wait aside. Withdrawals of alarms wait.
+
+## Tests
+
+The simulation's `debts` and the promise check's `Debts` stop every verifier until verdicts are owed, and then harm the leader. The promise check puts each settling line in the place of its `owed`, so every older check applies to it.
