@@ -13,7 +13,7 @@ use crate::{THREE, upset};
 const TINY: Room = Room { kept: 1, tried: 2, wide: 1, replayed: 2 };
 
 /// Every step is left to the pool, and some take many slices.
-fn start(seed: u64, verifiers: usize, shards: Option<usize>, room: Room) -> (World, Ring) {
+pub fn start(seed: u64, verifiers: usize, shards: Option<usize>, room: Room) -> (World, Ring) {
     start_with(seed, verifiers, shards, (Settings { work_in_order: 0, ..Settings::tiny() }, room))
 }
 
