@@ -41,7 +41,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 
 - [leader-as-hub](leader-as-hub.md): the leader routes every change.
 - [shard-map](shard-map.md): shards move by building new ones beside the old.
-- [off-the-line](off-the-line.md): slow steps and questions run in a pool.
+- [off-the-line](off-the-line.md): slow steps and questions run in a pool. [backlogs](backlogs.md): the rest wait as positions, and re-proofs leave the line.
 - [cost-of-a-step](cost-of-a-step.md): standbys only apply answered steps, and changes beside a standing fault are cleared without a search.
 - [second-judging](second-judging.md): idle verifiers judge a sample of safe steps again.
 - [commit-path](commit-path.md), [leader-cost](leader-cost.md), [high-rates](high-rates.md): what a change costs the leader and the shards.

@@ -2,7 +2,7 @@
 
 use hopcheck_cluster::Room;
 use hopcheck_engine::Settings;
-use hopcheck_model::{Change, Expect, Kind, Match, Op};
+use hopcheck_model::{Change, Expect, Kind, Match, Op, Position};
 use rand::Rng;
 
 use crate::gate_queue::route;
@@ -207,4 +207,24 @@ fn nor_does_a_fork_that_proves_afresh_and_takes_the_engines_place() {
         reproved += sum(&world, |it| it.reproved);
     }
     assert!(reproved > 500, "{reproved}");
+}
+
+#[test]
+fn a_backlog_of_alarms_is_judged_no_faster_than_it_is_stored() {
+    const CHANGES: u64 = 80_000;
+    let (mut world, _) = start_with(5, 2, Some(1), (Settings::default(), Room::default()));
+    world.set_pools(0);
+    for seq in 1..=CHANGES {
+        world.submit(route(2, seq, "10.0.3.0/24", ["right", "left"][seq as usize % 2]));
+    }
+    world.run_until("all are owed", |it| it.ledger.head().stored == Position(CHANGES));
+    world.log_is_stalled = true;
+    world.set_pools(usize::MAX);
+    world.ticks(600);
+    let found = sum(&world, |it| it.found.len()) as u64;
+    assert!((1000..CHANGES / 2).contains(&found), "{found}");
+    world.ticks(100);
+    assert_eq!(sum(&world, |it| it.found.len()) as u64, found);
+    world.log_is_stalled = false;
+    world.run_until("all are answered", World::is_answered);
 }

@@ -15,6 +15,8 @@ use crate::leader::{LinkId, Outbox};
 use crate::message::{News, ToReplica};
 
 const DEAL_US: u64 = 20_000;
+/// While verdicts queue up for a gateway. One that never reads mustn't stop the backlog.
+const SLOW_DEAL_US: u64 = 1_000_000;
 /// So many are dealt at a time.
 const MOST_DEALT: usize = 512;
 /// How long to wait for a replica that needn't fetch tables, as while they come to follow a new leader.
@@ -29,10 +31,11 @@ pub struct Backlog {
 
 impl Fleet {
     pub(super) fn deal_backlogs(&mut self, outbox: &mut Outbox) {
-        if self.now_us < self.deal_us {
+        let period_us = if self.has_slow_gateway { SLOW_DEAL_US } else { DEAL_US };
+        if self.now_us < self.dealt_us + period_us || !self.has_room_to_settle {
             return;
         }
-        self.deal_us = self.now_us + DEAL_US;
+        self.dealt_us = self.now_us;
         let up = self.links.iter().filter(|it| self.is_up(it.1));
         let mut burdens = BTreeMap::from_iter(up.map(|it| (*it.0, 0)));
         for link in self.shards.iter().filter_map(|it| it.backlog.dealt_to) {

@@ -9,7 +9,7 @@ mod acks;
 mod owed;
 mod window;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use hopcheck_ledger::{Entry, Placed};
@@ -27,6 +27,8 @@ use crate::message::{Answer, OwedStatus};
 /// Between them, these bound the leader's memory. What is owed counts too.
 const UNSTORED_STEPS: usize = 1_000_000;
 const UNSTORED_BYTES: usize = 64 << 20;
+/// About 16 MiB of witnesses.
+const SETTLING_HOPS: usize = 100_000;
 const ENTRIES_UNDER_WAY: usize = 4;
 /// How long an entry that only moves the mark waits for a batch to go with.
 const MARK_ALONE_US: u64 = 8_000;
@@ -45,6 +47,9 @@ pub struct Verdicts {
     accused: Vec<Position>,
     /// Verdicts of steps before the window, whose witnesses lack the `seq`s that only the ledger knows.
     lacking_seqs: Vec<(Position, Judgement)>,
+    /// The hops of the witnesses that owed steps have come to have, until those are stored, and their sum.
+    settling: BTreeMap<Position, usize>,
+    settling_hops: usize,
     /// The stamped steps that have become owed, or with `false` been settled, since the reviewer was last told.
     stamped_news: Vec<(Position, bool)>,
     /// The steps whose verdicts have yet to be handed to the log.
@@ -86,6 +91,8 @@ impl Verdicts {
             committed: stored,
             accused: Vec::new(),
             lacking_seqs: Vec::new(),
+            settling: BTreeMap::new(),
+            settling_hops: 0,
             stamped_news: Vec::new(),
             decided: VecDeque::new(),
             under_way: VecDeque::new(),
@@ -97,6 +104,11 @@ impl Verdicts {
     pub fn has_room(&self) -> bool {
         self.window.len() + self.owed.len() < UNSTORED_STEPS
             && self.window.bytes() + self.owed.bytes() < UNSTORED_BYTES
+    }
+
+    /// If not, the backlog is judged faster than its verdicts are stored.
+    pub fn has_room_to_settle(&self) -> bool {
+        self.settling_hops < SETTLING_HOPS
     }
 
     pub fn stored(&self) -> Position {
@@ -229,6 +241,8 @@ impl Verdicts {
     fn decide(&mut self, position: Position, network: &Network) {
         let mut judgement = self.slot_mut(position).judgement.take();
         if let Some(found) = judgement.take_if(|it| position <= self.stored() && it.hops() > 0) {
+            self.settling.insert(position, found.hops());
+            self.settling_hops += found.hops();
             return self.lacking_seqs.push((position, *found));
         }
         if let Some(judgement) = &mut judgement {
@@ -362,6 +376,7 @@ impl Verdicts {
             }
         });
         for position in self.under_way.pop_front().expect("the entry was under way") {
+            self.settling_hops -= self.settling.remove(&position).unwrap_or(0);
             let slot = self.slot_mut(position);
             slot.storage = Storage::Stored;
             answer_waiters(slot, outbox);
