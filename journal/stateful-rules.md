@@ -25,6 +25,11 @@ VRFs don't part a side, since any switch may leak between them.
 
 **Tunnels.** No premise binds a far VTEP: binding them all is quadratic where each leaf is stateful. So an unmodelled rule stands for what comes out of a tunnel and may go back into the fabric.
 A leaf's own traffic never meets it, but it leaves audits incomplete.
+The router's own routes are held to the rest by a premise, so one by hand that moves its subnet into a tunnel is in doubt too.
+
+**A default exit by hand.** Two default routes by edge ports are a way round, but only a dump declared them. So the router now claims that no such pair lies across it, and each shard keeps the set of switches that have one.
+We weighed a doubt on the far router's new route alone. That stops the change, but leaves firm the replies that the firewall drops.
+The claim is about the VRF of the router's links, since a shard holds no other VRF's default routes. An exit in another VRF counts from the next import or agent's report.
 
 ## Marks
 

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::Error;
-use hopcheck_model::{Action, KeyRange, Name, Op, Prefix, Premises, Scope, SwitchId, Tables};
 use hopcheck_model::{DoubtedExits, Match, Target, Unmodelled};
+use hopcheck_model::{KeyRange, Name, Op, Prefix, Premises, Scope, SwitchId, Tables};
 
 use crate::Proposed;
 
@@ -21,7 +21,6 @@ pub fn outdated(
     let is_held = |matching: &Match| {
         Target::around(matching).any(|it| it.vrf.is_none_or(|vrf| is_within((vrf, it.dst))))
     };
-    let forwards = |it: &Action| matches!(it.forwarding(), Action::Ports(_) | Action::Group(_));
     for rules in cut.tables(&Scope::default())? {
         rules?.for_each(|switch, op| match op {
             Op::SetPremise(it) if it.claim.reaches_far() => {
@@ -29,7 +28,7 @@ pub fn outdated(
                 all.entry(switch).or_default().apply(op);
             }
             Op::SetPremise(it) if !it.claim.key().is_none_or(is_within) => {}
-            Op::SetFilter(it) if forwards(&it.action) && is_held(&it.matching) => {
+            Op::SetFilter(it) if it.action.steers() && is_held(&it.matching) => {
                 all.entry(switch).or_default().apply(op);
             }
             Op::SetPremise(_) | Op::SetGroup { .. } | Op::SetPort { .. } | Op::SetInterfaces(_) => {
@@ -46,6 +45,24 @@ pub fn outdated(
         let of = |at| states_of(&all, at, &none);
         (switch, DoubtedExits::of((&network, switch), &tables.interfaces, of))
     }));
+    let defaults = all.values().flat_map(|it| it.premises.watched_defaults());
+    let mut defaults = BTreeMap::from_iter(defaults.map(|it| (it, BTreeSet::new())));
+    if !defaults.is_empty() {
+        for rules in cut.tables(within)? {
+            let rules = rules?;
+            for (key, cell) in rules.routes() {
+                let Some((exits, action)) = defaults.get_mut(&key).zip(cell.action()) else {
+                    continue;
+                };
+                let Tables { interfaces, groups, .. } = all.get(&cell.switch).unwrap_or(&none);
+                let (switch, action) =
+                    (network.switch(cell.switch), &rules.actions[action as usize]);
+                exits.extend(
+                    switch.leads_outside(interfaces, action, groups).then_some(cell.switch),
+                );
+            }
+        }
+    }
     if all.iter().any(|(switch, it)| it.premises.bear_on_routes() || !exits[switch].is_empty()) {
         add_routes(cut.tables(&routed.into_iter().collect())?, &exits, &mut all)?;
     }
@@ -60,6 +77,9 @@ pub fn outdated(
             |it| tables.premises.broken_by_deny(it, &tables.interfaces, (&network, switch));
         rules.extend(all().flat_map(by_deny).filter(|it| is_held(&it.matching)));
         rules.extend(exits[&switch].taken_by_filters(filters(), &tables.groups));
+        rules.extend(
+            tables.premises.broken_by_exits((&network, switch), |it| defaults[&it].clone()),
+        );
         let of_routes = broken_by_routes(tables, &exits[&switch]).into_iter();
         rules.extend(of_routes.filter(|it| within.can_match(&it.matching)));
         (switch, rules)

@@ -10,6 +10,7 @@ mod earlier;
 mod exits;
 mod flush;
 mod lowered;
+mod outside;
 mod ports;
 mod reopening;
 
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::bypass::{Bypass, Way};
 pub use self::daemon::DaemonRoutes;
 pub use self::exits::{DoubtedExits, ManagementPorts};
+pub use self::outside::Outside;
 pub use self::ports::{DumpedPort, PortState, Routing};
 use self::ports::{Ports, far_end, may_be_up};
 pub use self::reopening::VolatilePorts;
@@ -67,6 +69,8 @@ pub enum Claim {
     Unshut,
     /// None of some flows passes the switch between two places that are joined without it.
     Bypass(Box<Bypass>),
+    /// Nor between two places that the outside joins.
+    Outside(Box<Outside>),
 }
 
 /// The packets that are in doubt where a route breaks a claim. `arrivals` may limit them further.
@@ -135,7 +139,11 @@ impl Claim {
 
     /// That of the switch's own routes which it is about.
     pub fn vrf(&self) -> Option<VrfId> {
-        if let Claim::Bypass(it) = self { Some(it.vrf) } else { self.matching().vrf }
+        match self {
+            Claim::Bypass(it) => Some(it.vrf),
+            Claim::Outside(it) => Some(it.vrf),
+            _ => self.matching().vrf,
+        }
     }
 
     /// The other addresses that it puts in doubt.
@@ -209,6 +217,7 @@ pub struct Premises {
     of_ports: ById,
     of_daemon: ById,
     of_bypasses: ById,
+    of_outside: ById,
     lowered: ById,
     volatile: ById,
 }
@@ -274,6 +283,7 @@ impl Premises {
             | Claim::Carried { .. } => Some(&mut self.of_ports),
             Claim::Daemon(_) => Some(&mut self.of_daemon),
             Claim::Bypass(_) => Some(&mut self.of_bypasses),
+            Claim::Outside(_) => Some(&mut self.of_outside),
             Claim::Lowered => Some(&mut self.lowered),
             Claim::Volatile(_) => Some(&mut self.volatile),
             Claim::Filter(_) | Claim::Unshut => None,

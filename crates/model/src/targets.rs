@@ -65,6 +65,12 @@ impl Action {
     pub fn forwarding(&self) -> &Action {
         self.rewrite().and_then(|rewrite| rewrite.then.as_ref()).unwrap_or(self)
     }
+
+    /// Whether it picks the packet's way on: ports, or a tunnel.
+    pub fn steers(&self) -> bool {
+        matches!(self.forwarding(), Action::Ports(_) | Action::Group(_))
+            || self.rewrite().is_some_and(|it| !it.encap.is_empty())
+    }
 }
 
 impl Op {

@@ -92,6 +92,15 @@ impl Cut {
         by_filters.extend(
             filters.flat_map(|it| premises.broken_by_deny(it, interfaces, (&self.network, switch))),
         );
+        by_filters.extend(premises.broken_by_exits((&self.network, switch), |(vrf, dst)| {
+            let all = self.network.switches().filter(|&(id, it)| {
+                let Table { routes, groups, interfaces, .. } = self.table(id);
+                routes
+                    .longest(vrf, dst)
+                    .is_some_and(|own| it.leads_outside(interfaces, own.1, groups))
+            });
+            all.map(|it| it.0).collect()
+        }));
         by_ports.into_iter().chain(by_filters).chain(by_edits).chain(by_routes)
     }
 

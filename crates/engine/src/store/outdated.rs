@@ -25,6 +25,8 @@ pub(super) enum Part {
     Filter(Name),
     /// The filters that come of this rule of the device's.
     Pieces(Name),
+    /// All switches' default routes.
+    Defaults,
 }
 
 type Place = (SwitchId, Part);
@@ -51,6 +53,8 @@ pub(crate) struct Outdated {
     disputed: OrdMap<SwitchId, Vec<Name>>,
     /// As from [`Premises::opened`], likewise.
     opened: OrdMap<SwitchId, Vec<Name>>,
+    /// For each default route that a premise has been about, the switches where it leads outside.
+    default_exits: OrdMap<Dest, BTreeSet<SwitchId>>,
     /// Steps that are taken back lack their operations for other addresses, so only these are kept up.
     pub rewound: Option<Scope>,
     pub followed: Followed,
@@ -284,6 +288,43 @@ impl Plane {
         due
     }
 
+    /// Returns the switches whose claims about default exits the open step may have broken or mended.
+    fn review_defaults(&mut self, renewed: &BTreeSet<SwitchId>) -> Vec<SwitchId> {
+        let (outdated, delta) = (&self.outdated, &self.tables.delta);
+        let watched = |&it: &SwitchId| outdated.premises(it).watched_defaults();
+        let mut due =
+            Vec::from_iter(renewed.iter().copied().filter(|it| watched(it).next().is_some()));
+        let claimed = renewed.iter().flat_map(watched).map(|(vrf, prefix)| Dest { vrf, prefix });
+        let mut all = outdated.default_exits.clone();
+        for dest in BTreeSet::from_iter(claimed.chain(outdated.default_exits.keys().copied())) {
+            let old = outdated.default_exits.get(&dest).filter(|_| !self.is_edited());
+            let rerouted = delta.routes.iter().filter(|it| self.dest_of(it.layer) == dest);
+            let changed = (rerouted.map(|it| it.switch))
+                .chain(delta.groups.iter().map(|it| it.switch))
+                .chain(outdated.redeclared.iter().copied())
+                .chain(self.tables.switch_ids().take_while(|_| old.is_none()));
+            let mut exits = old.cloned().unwrap_or_default();
+            for switch in changed.filter(|&it| self.network().has_switch(it)) {
+                let (own, interfaces) =
+                    (self.network().switch(switch), outdated.interfaces(switch));
+                let route =
+                    self.known_route(switch, dest).filter(|_| self.tables.holds(dest.into()));
+                match route
+                    .is_some_and(|it| own.leads_outside(&interfaces, &it, &self.groups(switch)))
+                {
+                    true => exits.insert(switch),
+                    false => exits.remove(&switch),
+                };
+            }
+            if old != Some(&exits) {
+                all.insert(dest, exits);
+                due.extend(outdated.premises.keys().filter(|it| watched(it).next().is_some()));
+            }
+        }
+        self.outdated.default_exits = all;
+        due
+    }
+
     /// Call it after the last write of a step, so that a premise and its routes can change together.
     pub(super) fn review_premises(&mut self) {
         self.outdated.came.clear();
@@ -293,6 +334,7 @@ impl Plane {
         let mut places = std::mem::take(&mut self.outdated.refiltered);
         let Outdated { premises, interfaces, .. } = &self.outdated;
         if whole.is_empty() && premises.is_empty() && interfaces.is_empty() {
+            self.outdated.default_exits.clear();
             return;
         }
         // What a deny stops depends on the switch's addresses and links.
@@ -310,6 +352,7 @@ impl Plane {
         let redeclared = self.outdated.redeclared.iter();
         let redeclared = redeclared.filter(|&&it| self.outdated.premises(it).remember_shuts());
         places.extend(redeclared.map(|&it| (it, Part::Ports)));
+        places.extend(self.review_defaults(&whole).into_iter().map(|it| (it, Part::Defaults)));
         whole.extend(self.review_exits(&whole));
         let (tables, delta, outdated) = (&self.tables, &self.tables.delta, &self.outdated);
         let premises = |switch| outdated.premises(switch);
@@ -326,8 +369,7 @@ impl Plane {
         for edit in delta.filters.iter().filter(|it| is_checked(it.switch)) {
             let own = tables.switch(edit.switch);
             let entry = own.filters.entry(edit.slot);
-            if matches!(own.action(entry.action).forwarding(), Action::Ports(_) | Action::Group(_))
-            {
+            if own.action(entry.action).steers() {
                 places.push((edit.switch, Part::Ports));
             }
             if premises(edit.switch).bear_on_filters() {
@@ -432,6 +474,15 @@ impl Plane {
                     rules.extend(exits.taken_by_filters(&filters, groups));
                 }
                 rules
+            }
+            Part::Defaults => {
+                premises.broken_by_exits((self.network(), switch), |(vrf, prefix)| {
+                    self.outdated
+                        .default_exits
+                        .get(&Dest { vrf, prefix })
+                        .cloned()
+                        .unwrap_or_default()
+                })
             }
             Part::Route(dest) => self.broken_by_route(switch, *dest, groups),
             Part::Filter(id) => {

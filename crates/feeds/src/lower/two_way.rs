@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{Bypass, Claim, Family, Hook, Match, Name, Op, Port, Prefix, Premise, Stage};
-use hopcheck_model::{Switch, SwitchId, Tables, Unmodelled, Way};
+use hopcheck_model::{Outside, Switch, SwitchId, Tables, Unmodelled, Way};
 
 use super::fib::Fibs;
 use super::sides::{Side, has_interface, towards_tunnels};
@@ -146,6 +146,7 @@ pub(super) fn doubt(
             let flows = within(&harmed_flows(&rules, &whole, Stage::In), Match::ANY);
             alike.entry((vrf, flows, shared)).or_default().push(port);
         }
+        claim_outside((device, around), &rules, side, tables);
         for ((name, flows, shared), ports) in alike {
             let (Ok(vrf), Some(rule)) = (around.vrf(&name), flows.values().next()) else {
                 continue;
@@ -169,6 +170,34 @@ pub(super) fn doubt(
     doubt_tunnelled((device, around, fibs), &rules, &sides, tables)
 }
 
+/// A default exit that any router gains later must do what one in [`Side::shared`] does.
+fn claim_outside(
+    (device, around): (&Device, &Surroundings),
+    rules: &[TwoWayRule],
+    side: &Side,
+    tables: &mut Tables,
+) {
+    let mut alike = BTreeMap::<_, Vec<&Name>>::new();
+    let defaults = Family::ALL.map(Prefix::all).into_iter().filter(|it| !side.shared.contains(it));
+    for (dst, port) in defaults.flat_map(|dst| side.ports.iter().map(move |it| (dst, it))) {
+        let whole = whole_port(port);
+        let vrf = device.interfaces.get(&whole).map_or(DEFAULT_VRF, |it| it.vrf());
+        for (stage, way) in [(Stage::In, "from"), (Stage::Out, "to")] {
+            let of_family = Match { dst: Some(dst.into()), ..Match::ANY };
+            let flows = within(&harmed_flows(rules, &whole, stage), of_family);
+            alike.entry((vrf.clone(), dst, stage, way, flows)).or_default().push(port);
+        }
+    }
+    for ((vrf, dst, stage, way, flows), ports) in alike {
+        let (Ok(vrf), Some(rule)) = (around.vrf(&vrf), flows.values().next()) else { continue };
+        let id = format!("{rule}, for flows {way} {} beside {dst}", ports[0]).into();
+        let flows = flows.keys().map(|&it| Match { vrf: None, ..it }).collect();
+        let (side, ports) = (side.ports.iter().collect(), ports.into_iter().collect());
+        let claim = Claim::Outside(Outside { vrf, dst, side, flows, stage, ports }.into());
+        tables.apply(&Op::SetPremise(Premise { id, claim, why: WHY.into() }.into()));
+    }
+}
+
 /// No premise binds the far end of a tunnel, which may send the router anything.
 fn doubt_tunnelled(
     (device, around, fibs): (&Device, &Surroundings, &Fibs),
@@ -185,6 +214,25 @@ fn doubt_tunnelled(
         let Some(vrf) = around.vrf(name).ok().filter(|_| !flows.is_empty()) else { continue };
         has_any = true;
         let back = towards_tunnels(device, sides, fib, *family);
+        let ending = sides.iter().filter(|it| it.has_tunnel_ends);
+        // The router's own routes must go on keeping the rest from tunnels.
+        let bypass = Bypass {
+            vrf,
+            ports: [&DECAP_LINK[1]].into_iter().collect(),
+            flows: flows
+                .keys()
+                .filter_map(|&it| {
+                    Match { vrf: None, ..it }
+                        .and(&Match { dst: Some(Prefix::all(*family).into()), ..Match::ANY })
+                })
+                .collect(),
+            side: ending.flat_map(|it| &it.ports).collect(),
+            is_hairpin: false,
+            destinations: back.iter().map(|&it| (it, Way::Any)).collect(),
+        };
+        let id = format!("flows from tunnels to {} in {name}", Prefix::all(*family)).into();
+        let premise = Premise { id, claim: Claim::Bypass(bypass.into()), why: WHY.into() };
+        tables.apply(&Op::SetPremise(premise.into()));
         let mut doubts = BTreeMap::new();
         back.iter().for_each(|&dst| doubts.extend(within(&flows, Match::route(vrf, dst))));
         let goes_back = |rule: &&TwoWayRule| {

@@ -126,3 +126,29 @@ fn so_is_a_link_that_joins_what_only_the_firewall_did() {
     check("new").exits(0);
     check("b").exits(3);
 }
+
+#[test]
+fn so_is_a_second_way_to_the_outside_on_a_far_router() {
+    let dir = tempfile::tempdir().unwrap();
+    let a = ("a", "lan 10.1.1.1/24 fw 10.0.2.0/31 far 10.0.3.0/31", "default 10.0.2.1 fw");
+    let b = ("b", "lan 10.1.2.1/24 fw 10.0.2.2/31", "default 10.0.2.3 fw");
+    let far = ("far", "isp 198.51.100.1/24 a 10.0.3.1/31", "default 10.0.3.0 a");
+    import(dir.path(), &[a, b, far, FIREWALL]);
+    let [network, base] = [FILES[1], FILES[3]].map(|it| dir.path().join(it));
+    let cluster = Cluster::start(&network, &[]);
+    cluster.run("load", &[base.to_str().unwrap()], "").exits(0);
+    let words = ["--from", "fw:wan", "--src", "8.8.8.8", "--dst", "10.1.1.9", "--proto", "6"];
+    let exit = change("far", 1, &[route("0.0.0.0/0", &["isp"])]);
+    let run = |words: &[&str], stdin: &str| Run::new(dir.path(), &[words, &FILES].concat(), stdin);
+    run(&["check", "-"], &change("far", 1, &[route("8.8.8.0/24", &["isp"])])).exits(0);
+    run(&["check", "-"], &exit).exits(3);
+    run(&[&["trace"], &words[..]].concat(), "").exits(0);
+    run(&[&["trace", "-"], &words[..]].concat(), &exit).exits(3);
+
+    cluster.run("trace", &words, "").exits(0);
+    cluster.submit(&exit).exits(3);
+    cluster.run("trace", &words, "").exits(3);
+    cluster.run("audit", &[], "").exits(3);
+    cluster.submit(&change("far", 2, &[route("0.0.0.0/0", &["a"])]));
+    cluster.run("trace", &words, "").exits(0);
+}

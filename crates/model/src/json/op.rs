@@ -7,8 +7,8 @@ use super::list::List;
 use super::matching::{RawMatch, match_field};
 use crate::{Action, Filter, Hook, Interface, Name, Op, PortSet, Prefix, Stage, Unmodelled, VrfId};
 use crate::{
-    Bypass, Claim, DaemonRoutes, DumpedPort, Family, Leads, Premise, Subject, VolatilePorts, Way,
-    limits,
+    Bypass, Claim, DaemonRoutes, DumpedPort, Family, Leads, Outside, Premise, Subject,
+    VolatilePorts, Way, limits,
 };
 use serde::Deserialize;
 use std::sync::Arc;
@@ -230,6 +230,16 @@ impl RawOp<'_> {
             return self.filter(id.clone(), network).map(Claim::Filter);
         }
         if let Some(side) = self.side.0.take() {
+            if let Some(stage) = self.stage.0.take() {
+                let dst = self.dst.require("dst", "\"0.0.0.0/0\"")?.0.parse::<Prefix>().ok();
+                let wrong =
+                    || Malformed::new("dst", "it is a default route's; use 0.0.0.0/0 or ::/0");
+                let dst = dst.filter(|it| it.length() == 0).ok_or_else(wrong)?;
+                let Bypass { vrf, ports, flows, side, .. } =
+                    self.bypass(port_set(&side)?, network)?;
+                let stage = stage.word("stage")?;
+                return Ok(Claim::Outside(Outside { vrf, dst, side, flows, stage, ports }.into()));
+            }
             return self.bypass(port_set(&side)?, network).map(|it| Claim::Bypass(it.into()));
         }
         if let Some(List(mut prefixes)) = self.daemon.0.take() {

@@ -239,6 +239,13 @@ fn claim<M: SerializeMap>(map: &mut M, network: &Network, claim: &Claim) -> Resu
             map.serialize_entry("ports", ports)?;
             map.serialize_entry("daemon", prefixes)
         }
+        Claim::Outside(own) => {
+            route_key(map, network, (own.vrf, own.dst))?;
+            map.serialize_entry("side", &own.side)?;
+            map.serialize_entry("stage", &own.stage)?;
+            map.serialize_entry("ports", &own.ports)?;
+            map.serialize_entry("flows", &LazyList(|| own.flows.iter().map(|it| Json(network, it))))
+        }
         Claim::Bypass(own) => {
             optional(map, "vrf", Some(network.vrf_name(own.vrf)).filter(|it| *it != "default"))?;
             map.serialize_entry("ports", &own.ports)?;

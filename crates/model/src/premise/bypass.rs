@@ -10,8 +10,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Claim, Groups, Longest, Ports, Premise, Premises, far_end, ports_of};
+use crate::{Action, Stage, TO, Unmodelled, VrfId};
 use crate::{Filter, Hook, Interface, Match, Name, Network, Port, PortSet, Prefix, SwitchId};
-use crate::{Stage, TO, Unmodelled, VrfId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Bypass {
@@ -171,9 +171,8 @@ impl Bypasses {
         route: Longest,
         groups: &Groups,
     ) -> Vec<Unmodelled> {
-        let exits = route.filter(|_| !self.is_empty()).and_then(|it| ports_of(it.1, groups));
         let is_broken = |it: &&Bound| {
-            exits.is_some_and(|own| it.is_among(own))
+            route.is_some_and(|own| it.may_take(own.1, groups))
                 && !it.claim().is_hairpin
                 && (it.router.is_some() || it.vrf == vrf)
                 && it.forbids(at)
@@ -183,13 +182,13 @@ impl Bypasses {
         broken.flat_map(|it| it.rules(Match::route(vrf, at), hook.clone(), String::new())).collect()
     }
 
-    pub(super) fn broken_by_filter(&self, filter: &Filter, exits: &PortSet) -> Vec<Unmodelled> {
+    pub(super) fn broken_by_filter(&self, filter: &Filter, groups: &Groups) -> Vec<Unmodelled> {
         let Filter { id, stage, priority, ports, matching, .. } = filter;
         let is_broken = |own: &&Bound| {
             let is_met = |it: &PortSet| it.iter().any(|port| own.claim().ports.contains(port));
             let mut places = crate::Target::around(matching)
                 .flat_map(|it| own.claim().within(it.dst).chain([it.dst]));
-            own.is_among(exits)
+            own.may_take(&filter.action, groups)
                 && (own.router.is_some() || ports.as_ref().is_none_or(is_met))
                 && places.any(|it| own.forbids(it))
         };
@@ -205,8 +204,10 @@ impl Bound {
         claim
     }
 
-    fn is_among(&self, exits: &PortSet) -> bool {
-        exits.iter().any(|it| self.exits.contains(it))
+    /// A tunnel that begins at the router may lead to any side.
+    fn may_take(&self, action: &Action, groups: &Groups) -> bool {
+        ports_of(action, groups).is_some_and(|all| all.iter().any(|it| self.exits.contains(it)))
+            || self.router.is_none() && action.rewrite().is_some_and(|it| !it.encap.is_empty())
     }
 
     /// The router itself mustn't send back what its neighbours were told that it doesn't.

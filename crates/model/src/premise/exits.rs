@@ -162,10 +162,10 @@ impl DoubtedExits {
     ) -> Vec<Unmodelled> {
         let mut rules = self.bypasses.outgrown.clone();
         for filter in filters.into_iter().take_while(|_| !self.is_empty()) {
+            rules.extend(self.bypasses.broken_by_filter(filter, groups));
             let Some(exits) = ports_of(&filter.action, groups) else { continue };
             let doubt = Target::around(&filter.matching).find_map(|it| self.doubt(it, exits));
             rules.extend(doubt.map(|(id, why)| filter.in_doubt(&id, why)));
-            rules.extend(self.bypasses.broken_by_filter(filter, exits));
         }
         rules
     }

@@ -422,6 +422,20 @@ fn so_it_is_for_what_comes_out_of_a_tunnel_and_goes_into_one() {
     lab.must_agree(HOST, true, Lab::connects);
     tunnel("a", 2, 3);
     lab.must_agree(HOST, false, Lab::connects);
+
+    // The same tables, by a route by hand that moves the spine's own subnet into the tunnel.
+    let tunnelled = lab.model(false).import;
+    lab.sh(
+        "s1",
+        "ip route del 10.1.2.0/24; ip link add lan up type veth peer name far
+        ip link set far up; ip addr add 10.1.2.1/24 dev lan",
+    );
+    let (own, packet) = (lab.model(false), format!("a:lan {HOST} src=10.1.1.10 proto=6 dport=80"));
+    own.expect(&[(&packet, "delivered s1:lan")]);
+    let (mut moved, s1) = (own.import, tunnelled.network.switch_id("s1").unwrap());
+    let key = (tunnelled.network.vrf_id("default").unwrap(), "10.1.2.0/24".parse().unwrap());
+    moved.base.get_mut(&s1).unwrap().routes.insert(key, tunnelled.base[&s1].routes[&key].clone());
+    Model::of(moved).expect(&[(&packet, "unknown")]);
 }
 
 #[needs("root", "ip", "nft", "iptables-legacy")]
