@@ -137,7 +137,8 @@ fn so_is_a_second_way_to_the_outside_on_a_far_router() {
     let [network, base] = [FILES[1], FILES[3]].map(|it| dir.path().join(it));
     let cluster = Cluster::start(&network, &[]);
     cluster.run("load", &[base.to_str().unwrap()], "").exits(0);
-    let words = ["--from", "fw:wan", "--src", "8.8.8.8", "--dst", "10.1.1.9", "--proto", "6"];
+    let words =
+        ["--from", "fw", "--port", "wan", "--src", "8.8.8.8", "--dst", "10.1.1.9", "--proto", "6"];
     let exit = change("far", 1, &[route("0.0.0.0/0", &["isp"])]);
     let run = |words: &[&str], stdin: &str| Run::new(dir.path(), &[words, &FILES].concat(), stdin);
     run(&["check", "-"], &change("far", 1, &[route("8.8.8.0/24", &["isp"])])).exits(0);
