@@ -22,3 +22,11 @@ Two exits' differences are kept for a whole VRF, and were then cut to each prefi
 | Leaf-spine sites, 1 shard | 6,946 | 52 | 140 | 0.18 |
 
 The marks that are left are the null routes. `larkspur`, `mesh`, `acl-tiers` and `firewalled` load with the same marks as before, at a tenth of their size.
+
+## A rack's null route
+
+A rack often null-routes its subnet, around its host routes. A null route was no exit, so the rack's zone went into the colour of every switch upstream, and out again for each host.
+With a zone for each rack that took 5.7 million placeholders, and 7 s for the proof in place of 0.4. The first version of the change above had this fault.
+
+Such a null route now has an exit's colour. Its ACL is then in no colour and no exit's, so its mark says that it may deny, as a denying route's does. That mark is quiet unless the class is delivered somewhere.
+An earlier try kept racks whose null route lay behind a fork out of zones of their own. One stretched subnet then brought back the 50 cores.

@@ -57,17 +57,17 @@ fn a_short_acl_that_names_its_own_rack_has_no_mark() {
 }
 
 #[test]
-fn borders_with_one_null_route_share_a_zone() {
+fn a_null_route_keeps_its_racks_zone_out_of_the_colours_upstream() {
     let mut case = fabric(RACKS, 2, 1);
-    for border in ["leaf0", "leaf1"] {
-        let deny = |it| on_uplinks(&format!("block{it}"), 9, json!({"src": subnet(it)}), "deny");
-        add(&mut case, border, [route("20.0.0.0/8", json!("discard"))]);
-        add(&mut case, border, (0..20).map(deny));
+    for (leaf, port) in [("leaf0", 22), ("leaf1", 23)] {
+        let permit = on_uplinks("own", 9, json!({"proto": 6, "dport": port}), "permit");
+        add(&mut case, leaf, [permit, on_uplinks("rest", 1, json!({}), "deny")]);
+        add(&mut case, leaf, [route("10.1.0.0/24", json!("discard"))]);
     }
     for spine in UPLINKS {
-        add(&mut case, spine, [route("20.0.0.0/8", json!({"ports": ["leaf0", "leaf1"]}))]);
+        add(&mut case, spine, [route("10.1.0.0/24", json!({"ports": ["leaf0", "leaf1"]}))]);
     }
-    assert_eq!(marks(&case), bare_marks() + 2);
+    assert_eq!(loaded(&case).proof_size(), (bare_marks() + 2, 0));
 }
 
 #[test]

@@ -5,9 +5,7 @@
 //! of it then makes no mark. Any sorting into zones is sound, so a stub that begins to relay only costs marks.
 
 use hopcheck_model::SwitchId;
-use hopcheck_tables::{ActionId, Does, LayerId, PortId, Side, Tables, User};
-
-use crate::routes::is_exit;
+use hopcheck_tables::{Does, PortId, Side, Tables, User};
 
 /// A switch that its neighbours have more routes to than this is taken to relay.
 const MOST_ARRIVING: usize = 1 << 16;
@@ -16,30 +14,26 @@ pub(super) fn is_stub(tables: &Tables, id: SwitchId) -> bool {
     let (switch, layers, mut looks) = (tables.switch(id), &tables.layers, 0);
     let wiring = switch.wiring(Side::After);
     let route = |layer, at| tables.longest(Side::After, &layers.chain(layer), at).map(|it| it.1);
-    // A null route is no exit, so the ACL before it is in the colour of a fork that leads there.
-    let ends_here = |layer: LayerId, is_forked: bool| match route(layer, id) {
-        Some(own) if switch.actions.get(own).does == Does::Rewrite => false,
-        Some(own) if switch.actions.get(own).ports.meets(&wiring.links) => false,
-        own => !is_forked || own.is_some_and(|it| is_exit(switch, it)),
+    let goes_on = |action| {
+        let act = switch.actions.get(action);
+        act.does == Does::Rewrite || act.ports.meets(&wiring.links)
     };
-    let all_end_here = |(peer, far): (SwitchId, PortId)| {
-        let (other, faces) = (tables.switch(peer), tables.switch(peer).wiring(Side::After));
-        let ports = |action: ActionId| &other.actions.get(action).ports;
-        let is_forked = |action| {
-            ports(action).iter().any(|it| faces.face(it).peer().is_none_or(|it| it.0 != id))
-        };
-        let actions = other.actions.iter().map(|it| it.0).filter(|&it| ports(it).has(far));
-        actions.flat_map(|it| tables.unsorted_users(peer, it)).all(|user| {
-            let User::Route(outer) = user else { return false };
+    let relays_from = |(peer, far): (SwitchId, PortId)| {
+        let leads_here = |action| tables.switch(peer).actions.get(action).ports.has(far);
+        let actions =
+            tables.switch(peer).actions.iter().map(|it| it.0).filter(|&it| leads_here(it));
+        actions.flat_map(|it| tables.unsorted_users(peer, it)).any(|user| {
+            let User::Route(outer) = user else { return true };
             let inner = layers.inside(layers[outer].dest).map(|it| it.1);
-            [outer].into_iter().chain(inner).all(|layer| {
+            [outer].into_iter().chain(inner).any(|layer| {
                 looks += 1;
-                let arriving = route(layer, peer).filter(|&it| ports(it).has(far));
-                looks <= MOST_ARRIVING && arriving.is_none_or(|it| ends_here(layer, is_forked(it)))
+                looks > MOST_ARRIVING
+                    || route(layer, peer).is_some_and(leads_here)
+                        && route(layer, id).is_some_and(goes_on)
             })
         })
     };
     !wiring.edges.is_empty()
         && !switch.filters.any_forwards()
-        && wiring.links.iter().map(|link| wiring.peer(link)).all(all_end_here)
+        && !wiring.links.iter().map(|link| wiring.peer(link)).any(relays_from)
 }

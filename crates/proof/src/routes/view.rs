@@ -2,12 +2,14 @@
 
 use hopcheck_model::SwitchId;
 use hopcheck_tables::{
-    ActionId, Dest, Does, Label, Layer, LayerId, PortId, PortMask, Side, Slot, Tables,
+    ActionId, Dest, Does, Label, Layer, LayerId, PortId, PortMask, Side, Slot, Switch, Tables,
 };
 use smallvec::SmallVec;
 
 use super::steers::Steer;
-use super::{Steers, flag};
+use super::{Steers, flag, local_flaws};
+use crate::acl::Colour;
+use crate::marks::Flaws;
 use crate::rewrites::Access;
 
 /// The states of a switch in which one filter acts, or with none the routes do.
@@ -26,6 +28,13 @@ pub(crate) struct Part {
 }
 
 impl Part {
+    /// What it does wrong by itself. The ACL before a null route of [`Colour::EXIT`] is neither in a colour
+    /// nor an exit's, so the route may as well deny.
+    pub fn local_flaws(&self, switch: &Switch) -> Flaws {
+        let may_deny = self.action == ActionId::DISCARD && Colour::of(self.label) == Colour::EXIT;
+        local_flaws(switch, self.action) | Flaws::UNEVEN.when(may_deny)
+    }
+
     pub fn access(&self) -> Access {
         match self.steer {
             Some(_) => Access::Steered,

@@ -19,7 +19,7 @@ impl Audit<'_> {
         // ends a path as a loss would, and leaves all colours as they are.
         let marks = self.marks(|owner, mark| match owner {
             Owner::Crossing(_) | Owner::Acl(..) => false,
-            Owner::Member(..) => !mark.flaws.contains(Flaws::QUIET),
+            Owner::Member(..) => mark.flaws != Flaws::UNEVEN | Flaws::QUIET,
             Owner::Ends(layer) => !self.only_denies(layer, mark.switch),
             _ => true,
         });
