@@ -132,7 +132,7 @@ class Gateways:
         while True:
             try:
                 if not log and stays:
-                    log = self._followed_log(until)
+                    log = self.followed_log(until)
                 url = path
                 if is_retry and path.startswith("/v1/changes?"):
                     # A change with no time counts as installed from when it was first sent.
@@ -151,7 +151,7 @@ class Gateways:
                     raise Unreachable(str(error)) from error
                 is_retry = True
 
-    def _followed_log(self, until: float) -> str | None:
+    def followed_log(self, until: float) -> str | None:
         """A gateway with no leader names none, since it may have missed a restore."""
         address = self._current
         try:
@@ -273,6 +273,11 @@ class Gateways:
         if not others or _is_ready(address):
             return None
         return next(filter(_is_ready, others), None)
+
+
+def grace_after(body: bytes, last_s: float) -> float:
+    """How long a gateway may be silent over a body, if it had `last_s` in the last try."""
+    return max(len(body) * _GRACE_A_BYTE_S, 2 * last_s)
 
 
 def blocks_of(response: HTTPResponse) -> Iterator[bytes]:
