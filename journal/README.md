@@ -16,6 +16,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [hangs-and-slowness](hangs-and-slowness.md): which known stalls are hangs, and memory under churn.
 - [snapshots](snapshots.md): slow steps are checked on copy-on-write snapshots.
 - [many-filters](many-filters.md): what made networks with many ACLs slow, and what still does.
+- [ordinary-networks](ordinary-networks.md): racks with ACL templates, and marks that were no fault.
 - [tunnels](tunnels.md), [rewrites-in-the-proof](rewrites-in-the-proof.md): what a rewrite means, and how it is checked.
 - [intents](intents.md), [moved](moved.md): which classes an intent has to look at.
 - [unmodelled-and-shards](unmodelled-and-shards.md), [sifting-for-unmodelled-rules](sifting-for-unmodelled-rules.md): doubts that don't depend on sharding.
@@ -34,6 +35,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [old-disk](old-disk.md): a node asks its peers before it trusts its disk.
 - [the-file-names-the-log](the-file-names-the-log.md), [restores](restores.md), [debts-through-a-restore](debts-through-a-restore.md): which log wins after a restore, what clients are told, and what goes on paging.
 - [verdicts-are-stored-first](verdicts-are-stored-first.md): one more round of the log, so that no failover alters a verdict.
+- [owed-verdicts](owed-verdicts.md): how clients, `watch` and the stored mark go on past a slow step, and what still waits for it.
 
 ## The cluster and its speed
 
