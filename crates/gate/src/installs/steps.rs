@@ -315,12 +315,17 @@ impl InstallTable {
         let values = values.map(|it| (it.rule, it.value)).collect();
         // A proxy reports nothing of a switch while an install of its own may land.
         let is_a_proxys = report.origin == Origin::Proxy;
+        // A busy rule has many pending changes, and the first sets back all that the later ones would.
+        let mut last_footprint = None;
         for id in overwritten {
             let (footprint, change) = self.get(id);
             let setback = Setback::Overwritten { switch: change.switch, seq: change.seq };
             let is_settled =
                 is_a_proxys && change.origin == Origin::Proxy && change.has_the_sender_of(report);
-            self.set_back(id, &footprint.clone(), setback);
+            if last_footprint.as_ref() != Some(footprint) {
+                let footprint = last_footprint.insert(footprint.clone());
+                self.set_back(id, footprint, setback);
+            }
             self.deny(id, setback);
             if !is_settled {
                 self.compare(id, &values, is_whole);

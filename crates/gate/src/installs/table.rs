@@ -37,6 +37,9 @@ pub struct InstallTable {
     /// By the hash of each rule that they write, and of each port that they shut, with that of its value.
     writers: BTreeMap<(u64, ChangeId), u64>,
     ops: usize,
+    /// Those with no setback, and the rollbacks. A setback looks only at these, so each change costs it once.
+    undenied: OverlapMap<()>,
+    rollbacks: OverlapMap<()>,
     /// One for each change in time, which is no later than its own, and those of changes that have ended.
     deadlines: BinaryHeap<Reverse<(u64, ChangeId)>>,
     waiting: OverlapMap<()>,
@@ -241,6 +244,12 @@ impl InstallTable {
         self.inverses.extend(change.undoes.map(|it| ((change.switch, it), id)));
         self.altered.push(id);
         self.writers.extend(change.writes.iter().map(|it| ((it.rule, id), it.value)));
+        if change.setback.is_none() {
+            self.undenied.insert(id, footprint.clone(), ());
+        }
+        if change.state.is_rollback {
+            self.rollbacks.insert(id, footprint.clone(), ());
+        }
         self.changes.insert(id, footprint, change);
     }
 
@@ -249,6 +258,8 @@ impl InstallTable {
         self.end_wait(id, clearance);
         let (footprint, change) = self.changes.remove(id).expect("it is pending");
         let was_overdue = self.overdue.remove(id).is_some();
+        self.undenied.remove(id);
+        self.rollbacks.remove(id);
         self.ops -= change.writes.len().max(1);
         self.ids.remove(&(change.switch, change.seq));
         self.unread.remove(&(change.switch, id));
@@ -263,6 +274,8 @@ impl InstallTable {
     pub(super) fn widen(&mut self, id: ChangeId) {
         self.altered.extend(self.changes.widen(id).then_some(id));
         self.waiting.widen(id);
+        self.undenied.widen(id);
+        self.rollbacks.widen(id);
         if self.overdue.widen(id) {
             self.unstored.note_state(id);
         }
@@ -272,8 +285,14 @@ impl InstallTable {
         let Some(PendingInstall { state, .. }) = self.changes.get_mut(id) else { return };
         let before = *state;
         learn(state);
-        if *state != before {
+        let after = *state;
+        if after != before {
             self.unstored.note_state(id);
+        }
+        match [before.is_rollback, after.is_rollback] {
+            [false, true] => self.rollbacks.insert(id, self.get(id).0.clone(), ()),
+            [true, false] => _ = self.rollbacks.remove(id),
+            _ => {}
         }
     }
 
@@ -330,12 +349,12 @@ impl InstallTable {
         first: ChangeId,
         footprint: &Footprint,
         setback: Setback,
-    ) -> Vec<ChangeId> {
+    ) -> BTreeSet<ChangeId> {
         let later = ChangeId::first_at(first.position)..ChangeId::MAX;
-        let overlapping = self.changes.all_overlapping(footprint, later).into_iter();
-        let (rollbacks, others): (_, Vec<_>) =
-            overlapping.partition(|&it| self.get(it).1.state.is_rollback);
-        others.into_iter().for_each(|it| self.deny(it, setback));
+        let rollbacks = self.rollbacks.all_overlapping(footprint, later.clone());
+        for &id in self.undenied.all_overlapping(footprint, later).difference(&rollbacks) {
+            self.deny(id, setback);
+        }
         rollbacks
     }
 
@@ -350,6 +369,7 @@ impl InstallTable {
     pub(super) fn deny(&mut self, id: ChangeId, setback: Setback) {
         if let Some(change) = self.changes.get_mut(id).filter(|it| it.setback.is_none()) {
             change.setback = Some(setback.into());
+            self.undenied.remove(id);
             self.unstored.note_place(id);
             self.end_wait(id, Clearance::Denied(setback));
         }

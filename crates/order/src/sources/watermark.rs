@@ -12,6 +12,9 @@ use hopcheck_model::SwitchId;
 
 use super::{NOT_A_SOURCE, SWEEP_EVERY_US, Sources};
 
+/// To judge a crowd takes a pass over it, so the next look is a microsecond later for each so many of them.
+const BEHIND_A_US: u64 = 8;
+
 impl Sources {
     /// A change waits for this time. The wait begins when it is heard of, and no report may bring it.
     pub fn handle_wait(&mut self, time_us: u64) {
@@ -41,21 +44,18 @@ impl Sources {
             self.moved |= time_us > self.target_us;
             self.target_us = self.target_us.max(time_us);
         }
+        self.reported_us.set_apart_before(self.target_us);
         if std::mem::take(&mut self.moved) {
-            let target_us = self.target_us;
-            let awaited =
-                self.reported_us.iter().map(|&it| if it < target_us { NOT_A_SOURCE } else { it });
-            let slowest_us = awaited.min().unwrap_or(NOT_A_SOURCE);
+            let slowest_us = self.reported_us.first_from(self.target_us);
             self.awaited = slowest_us != NOT_A_SOURCE;
-            self.target_us = if self.awaited { slowest_us } else { target_us };
+            self.target_us = if self.awaited { slowest_us } else { self.target_us };
             is_news = true;
         }
-        if is_news && self.watermark_us < self.target_us {
-            let limit_us = self.backlog.limit_us(
-                (self.watermark_us, self.target_us),
-                &self.left_behind(),
-                self.count,
-            );
+        if is_news && self.watermark_us < self.target_us && steady_us >= self.next_look_us {
+            let behind = self.left_behind();
+            self.next_look_us = steady_us + behind.len() as u64 / BEHIND_A_US;
+            let limit_us =
+                self.backlog.limit_us((self.watermark_us, self.target_us), &behind, self.count);
             self.watermark_us = self.watermark_us.max(limit_us);
         }
     }
@@ -65,16 +65,10 @@ impl Sources {
         time_us <= self.watermark_us || !self.awaited && self.watermark_us >= self.target_us
     }
 
-    /// The earliest time up to which a source has reported, of those that have reached `due_us`, which is the
-    /// present less a constant. Unlike the watermark, it counts those that are still catching up.
+    /// The earliest time up to which a source has reported, of those that have reached `due_us`.
+    /// Unlike the watermark, it counts those that are still catching up.
     pub fn slowest_since_us(&self, due_us: u64) -> u64 {
-        let known_us = self.slowest_us.get().filter(|&it| it >= due_us);
-        let slowest_us = known_us.unwrap_or_else(|| {
-            let prompt = self.reported_us.iter().map(|&it| if it < due_us { u64::MAX } else { it });
-            prompt.min().unwrap_or(u64::MAX)
-        });
-        self.slowest_us.set(Some(slowest_us));
-        slowest_us
+        self.reported_us.first_from(due_us)
     }
 
     pub fn watermark_us(&self) -> u64 {
@@ -86,7 +80,7 @@ impl Sources {
     fn left_behind(&self) -> Vec<(usize, u64)> {
         let span =
             self.watermark_us.saturating_sub(2 * self.settings.patience_us())..self.target_us;
-        let behind = self.reported_us.iter().copied().enumerate().filter(|it| span.contains(&it.1));
+        let behind = self.reported_us.within(span);
         behind.filter(|it| self.roster.reports_progress(SwitchId(it.0 as u32))).collect()
     }
 
