@@ -3,6 +3,7 @@
 //! The shards have to walk those paths, which costs a hundred times what most judgements do. It only
 //! spares a candidate the wait for stalls that don't concern it. So it gets a bounded share of the
 //! gate's time, and a candidate that misses its turn is judged without it once those stalls are over.
+//! In a large network, one that a report gets in the way of loses its turn.
 
 use hopcheck_model::{Network, Step};
 
@@ -18,6 +19,11 @@ const REST_FACTOR: u64 = 4;
 /// A broad step in a large network takes long to walk, and nearly always meets a stalled switch.
 pub fn is_worth_it(step: &Step, network: &Network) -> bool {
     network.switch_slots() <= FEW_SWITCHES || !ranges(&step.footprint()).any(is_vast)
+}
+
+/// Whether reports may be kept waiting while a candidate is walked. A timed one would hold up all later ones.
+pub fn may_reserve(network: &Network) -> bool {
+    network.switch_slots() <= FEW_SWITCHES
 }
 
 #[derive(Default)]

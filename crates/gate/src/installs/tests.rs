@@ -7,11 +7,14 @@ use super::steps::StepKind;
 use super::stored::{Checkpoint, take_new_states};
 use super::table::{Clearance, INSTALL_WITHIN_US, InstallTable, MOST_OPS};
 
-fn gate(table: &mut InstallTable, at: u64, hosts: std::ops::Range<u64>) -> ChangeId {
+fn withdrawal(at: u64, hosts: std::ops::Range<u64>) -> Change {
     let host = |it: u64| Prefix::host(Family::V4, u128::from(it.wrapping_mul(0x9e37_79b9)) << 96);
     let ops = hosts.map(|it| Op::DeleteRoute { vrf: VrfId(0), dst: host(it) }).collect();
-    let change = Change::new(SwitchId(at as u32 % 6000), Seq(at), ops);
-    table.handle_step(Position(at), &change.into(), None, StepKind::Gated);
+    Change::new(SwitchId(at as u32 % 6000), Seq(at), ops)
+}
+
+fn gate(table: &mut InstallTable, at: u64, hosts: std::ops::Range<u64>) -> ChangeId {
+    table.handle_step(Position(at), &withdrawal(at, hosts).into(), None, StepKind::Gated);
     ChangeId::first_at(Position(at))
 }
 
@@ -156,4 +159,20 @@ fn inherited(logged: Vec<crate::Blob>) -> InstallTable {
     let memory = crate::Memory::new(&blobs, Position(9), 0);
     let inherited = super::InheritedInstalls::read(&blobs, &memory, Position(9)).unwrap();
     inherited.rebuild(|_, _| Ok::<_, ()>(false)).unwrap()
+}
+
+/// Each report overwrites a pending change, which all the later ones on its prefix have counted on.
+#[test]
+fn a_plain_wave_after_a_gated_one_denies_each_change_once() {
+    const COUNT: u64 = 300_000;
+    let mut table = InstallTable::default();
+    let gated = Vec::from_iter((1..=COUNT).map(|at| gate(&mut table, at, at % 7..at % 7 + 1)));
+    for at in 1..=COUNT {
+        let report = Change { seq: Seq(COUNT + at), ..withdrawal(at, at % 7..at % 7 + 1) };
+        table.handle_step(Position(COUNT + at), &report.into(), None, StepKind::Report);
+    }
+    assert!(gated.iter().all(|&id| table.get(id).1.setback.is_some()));
+    let later = gate(&mut table, 2 * COUNT + 1, 7..8);
+    table.wait_for(later);
+    assert_eq!(table.ended_waits, [(later, Clearance::Clear)]);
 }

@@ -31,8 +31,14 @@ impl Reported {
     pub fn grow(&mut self, count: usize) {
         self.times_us.resize(count, NOT_A_SOURCE);
         if count > self.leaves() {
-            let old = std::mem::replace(&mut self.tree, vec![NOT_A_SOURCE; 2 * count.next_power_of_two()]);
-            old[old.len() / 2..].iter().enumerate().for_each(|(index, &it)| self.set_leaf(index, it));
+            let old = std::mem::replace(
+                &mut self.tree,
+                vec![NOT_A_SOURCE; 2 * count.next_power_of_two()],
+            );
+            old[old.len() / 2..]
+                .iter()
+                .enumerate()
+                .for_each(|(index, &it)| self.set_leaf(index, it));
         }
     }
 
@@ -73,7 +79,9 @@ impl Reported {
         match self.tree.get(node) {
             None => NOT_A_SOURCE,
             Some(&least_us) if least_us >= time_us => least_us,
-            Some(_) => self.first_under(2 * node, time_us).min(self.first_under(2 * node + 1, time_us)),
+            Some(_) => {
+                self.first_under(2 * node, time_us).min(self.first_under(2 * node + 1, time_us))
+            }
         }
     }
 
@@ -102,7 +110,8 @@ mod tests {
         let mut reported = Reported::default();
         for round in 0..20_000 {
             reported.grow(1 + round / 200);
-            let time_us = if rng.random_bool(0.1) { NOT_A_SOURCE } else { rng.random_range(0..100) };
+            let time_us =
+                if rng.random_bool(0.1) { NOT_A_SOURCE } else { rng.random_range(0..100) };
             reported.set(rng.random_range(0..reported.len()), time_us);
             let [from_us, to_us] = [0; 2].map(|_| rng.random_range(0..110));
             let later = reported.iter().copied().filter(|&it| it >= from_us);
@@ -110,7 +119,8 @@ mod tests {
             if round % 7 == 0 {
                 reported.set_apart_before(to_us);
                 let all = reported.iter().copied().enumerate();
-                let scanned = BTreeSet::from_iter(all.filter(|it| (from_us..to_us).contains(&it.1)));
+                let scanned =
+                    BTreeSet::from_iter(all.filter(|it| (from_us..to_us).contains(&it.1)));
                 assert_eq!(BTreeSet::from_iter(reported.within(from_us..to_us)), scanned);
             }
         }
