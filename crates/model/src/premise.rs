@@ -4,12 +4,14 @@
 //! ports are as they were dumped. A premise says how far those may change. One that holds has no
 //! effect at all, and one that is broken stands for an unmodelled rule.
 
+mod bypass;
 mod daemon;
 mod earlier;
 mod exits;
 mod flush;
 mod lowered;
 mod ports;
+mod reopening;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -17,12 +19,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::bypass::{Bypass, Way};
 pub use self::daemon::DaemonRoutes;
 pub use self::exits::{DoubtedExits, ManagementPorts};
 pub use self::ports::{DumpedPort, PortState, Routing};
 use self::ports::{Ports, far_end, may_be_up};
+pub use self::reopening::VolatilePorts;
 use crate::{Action, Hook, Match, Name, Op, PortSet, Prefix, Stage, Unmodelled, VrfId};
-use crate::{Filter, Network, SwitchId, Target};
+use crate::{Filter, Interface, Network, SwitchId, Target};
 
 /// This and its parts are stored formats.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,6 +61,12 @@ pub enum Claim {
     Carried { port: Name, by: Name },
     /// A daemon or a next-hop object keeps these routes. With any such claim, all others are static.
     Daemon(DaemonRoutes),
+    /// What a shut takes away for good. With this claim, a dumped port that lacks the next has been shut.
+    Volatile(VolatilePorts),
+    /// The port that its id names hasn't been set down since its dump: see [`Op::implied`].
+    Unshut,
+    /// None of some flows passes the switch between two places that are joined without it.
+    Bypass(Box<Bypass>),
 }
 
 /// The packets that are in doubt where a route breaks a claim. `arrivals` may limit them further.
@@ -121,6 +131,11 @@ impl Claim {
             Claim::Daemon(routes) => Match { vrf: Some(routes.vrf), ..Match::ANY },
             _ => Match::ANY,
         }
+    }
+
+    /// That of the switch's own routes which it is about.
+    pub fn vrf(&self) -> Option<VrfId> {
+        if let Claim::Bypass(it) = self { Some(it.vrf) } else { self.matching().vrf }
     }
 
     /// The other addresses that it puts in doubt.
@@ -193,7 +208,9 @@ pub struct Premises {
     of_routes: BTreeMap<(VrfId, Prefix), ById>,
     of_ports: ById,
     of_daemon: ById,
+    of_bypasses: ById,
     lowered: ById,
+    volatile: ById,
 }
 
 impl Premises {
@@ -247,7 +264,7 @@ impl Premises {
         old.as_ref() != new
     }
 
-    /// A filter's premise is found by its id.
+    /// A filter's premise is found by its id, and so is an unshut port's.
     fn index_for(&mut self, claim: &Claim) -> Option<&mut ById> {
         match *claim {
             Claim::Routes { vrf, dst, .. } => Some(self.of_routes.entry((vrf, dst)).or_default()),
@@ -256,8 +273,10 @@ impl Premises {
             | Claim::Dumped(_)
             | Claim::Carried { .. } => Some(&mut self.of_ports),
             Claim::Daemon(_) => Some(&mut self.of_daemon),
+            Claim::Bypass(_) => Some(&mut self.of_bypasses),
             Claim::Lowered => Some(&mut self.lowered),
-            Claim::Filter(_) => None,
+            Claim::Volatile(_) => Some(&mut self.volatile),
+            Claim::Filter(_) | Claim::Unshut => None,
         }
     }
 
@@ -319,6 +338,7 @@ impl Premises {
     /// down, and its premises.
     pub fn broken_by_ports<'a>(
         at @ (_, switch): (&Network, SwitchId),
+        interfaces: &[Interface],
         of: impl Fn(SwitchId) -> Ports<'a>,
     ) -> Vec<Unmodelled> {
         let (down, own) = of(switch);
@@ -327,7 +347,8 @@ impl Premises {
             Claim::Port { port, up: false } => !down.contains(port) || may_be_up(at, port, &of),
             claim => claim.is_broken_by_shuts(down),
         };
-        own.of_ports.values().filter(is_broken).map(|it| it.rule(Match::ANY, None)).collect()
+        let rules = own.of_ports.values().filter(is_broken).map(|it| it.rule(Match::ANY, None));
+        rules.chain(Self::broken_by_reopenings(at, interfaces, &of)).collect()
     }
 
     /// The rules that stand for filters which send packets out of a port that their routes may not take.

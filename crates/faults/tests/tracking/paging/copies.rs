@@ -273,6 +273,38 @@ fn a_route_of_the_backup_into_a_dead_end_pages_only_once_it_is_confirmed() {
 }
 
 #[test]
+fn a_fault_of_the_backup_waits_for_the_resyncs_although_alerts_were_off_then() {
+    for is_real in [false, true] {
+        let (mut backup, real) = (after(&[]), after(&[Break][..is_real.into()]));
+        backup.leader.is_off = true;
+        play(&mut backup, &[Break]);
+        let scene = &mut begin(backup, &after(&[]));
+        scene.leader.is_off = false;
+        assert_eq!(play(scene, &[]), 0);
+        assert_eq!(finish(scene, &real), usize::from(is_real));
+    }
+}
+
+#[test]
+fn blind_switches_are_listed_only_until_the_resyncs_and_again_for_a_switch_that_is_added_back() {
+    let scene = &mut restore(after(&[]), &after(&[]));
+    assert!(scene.leader.pages.needs_blind_spots());
+    let late = scene.leader.blind.iter().find(|it| it.switch == "spine1").cloned();
+    assert_eq!(finish(scene, &after(&[])), 0);
+    for (event, firing) in [(Break, 1), (Mend, 0)] {
+        apply(scene, event, NEW);
+        for _ in 0..4 {
+            scene.round();
+            assert!(!scene.leader.pages.needs_blind_spots());
+        }
+        assert_eq!(faults(scene).len(), firing);
+    }
+    scene.leader.blind.extend(late);
+    assert_eq!(play(scene, &[Break]), 0);
+    assert_eq!(finish(scene, &after(&[Break])), 1);
+}
+
+#[test]
 fn a_resync_that_mends_one_fault_of_the_backups_tables_pages_no_other() {
     let real = after(&[]);
     let mut order = SWITCHES;

@@ -27,15 +27,13 @@ pub struct Story {
     pub is_delivered: bool,
     lacks_a_route: bool,
     pub owed: Due,
-    /// Those that were expected and have ended, for as long as the header has had an unexpected one, and an
-    /// expected change to it stands.
+    /// Those that were expected and have ended, for as long as the header has had an unexpected one of their
+    /// kind, and an expected change to it stands.
     hidden: BTreeSet<Finding>,
 }
 
 pub struct Stories {
     pub all: BTreeMap<Header, Story>,
-    /// Past its budget a sweep takes a fault that has ended and come back as it was expected for the same one.
-    pub is_starved: bool,
     /// Prefixes whose headers may be rewritten, so that any rule can bear on them.
     rewritten: Vec<Prefix>,
     /// A switch with just this route delivers nothing that is another's.
@@ -62,7 +60,6 @@ impl Stories {
             rewritten: rewritten.iter().map(|it| it.parse().unwrap()).collect(),
             bridge: bridge.map(|it| it.parse().unwrap()),
             undos: Vec::new(),
-            is_starved: false,
         };
         own.follow(oracle, &Step::default(), &Step::default());
         own
@@ -110,9 +107,9 @@ impl Stories {
                 expects.iter().any(|it| it.matching.holds(header))
                     && undos.iter().any(|it| is_rewritten || it.bears_on(header))
             });
-            if !stands || !self.is_starved && story.findings.values().all(|&it| it == Due::No) {
-                story.hidden.clear();
-            }
+            let mistakes = story.findings.iter().filter(|it| *it.1 > Due::No);
+            let kinds = BTreeSet::from_iter(mistakes.map(|it| it.0.kind));
+            story.hidden.retain(|it| stands && kinds.contains(&it.kind));
             story.lacks_a_route = ends.iter().any(|it| it.1 == End::NoRoute);
         }
         // An address that is no longer delivered at all is owed, even if it is only denied.
