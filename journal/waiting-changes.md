@@ -35,7 +35,10 @@ A change that is dated before the last leader's last step waits for that leader'
 My first plan had dates count everywhere. But gateways send again in any order, so each failover would then have given late findings and `unknown`s to untimed traffic in a VRF that nothing timed touches.
 The contract gives such changes the verdicts of their cuts.
 
-The leader can't decide this when it stamps the change, since the timed report may be on its way. So the shard does, in `rewind/src/held.rs`. For the same reason, an untimed change never withdraws another's verdict.
+The leader can't decide this when it stamps the change, since the timed report may be on its way. So the shard does, in `rewind/src/held.rs`. For the same reason, an untimed change never questions another's verdict.
+
+My first version decided this for each step, and only in weighings and for late steps. The promise check then broke once: a late timed report put a tunnelled alarm of another VRF in question,
+as it does all such, and the second look went by the dates. It withdrew that alarm and gave a late finding. Now the addresses are split, and those that nothing timed touches are judged apart, by positions, whatever the ground.
 
 ## The cost
 

@@ -13,33 +13,47 @@ use crate::history::{History, Past};
 use crate::reach;
 use crate::rewrites::Rewritten;
 
-/// How far back "lately" goes from the first held step.
+/// How far back "lately" goes from the first held step, or from the first in question.
 const LATELY_US: u64 = 1_000_000;
 
+/// Whether held steps count from their dates, or from their positions.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Dates {
+    Kept,
+    Dropped,
+}
+
+impl Dates {
+    pub fn apply(self, mut steps: Vec<Past>) -> Vec<Past> {
+        let stamps = steps.iter_mut().map(|it| &mut it.stamp);
+        for stamp in stamps.filter(|it| self == Self::Dropped && it.timing == Timing::Held) {
+            (stamp.at_us, stamp.behind_us, stamp.timing) = (stamp.as_of_us(), 0, Timing::Untimed);
+        }
+        steps
+    }
+}
+
 impl History {
-    /// The part of the scope in which the dates of the held ones among these steps count.
-    pub(crate) fn dated_scope(
+    /// The part of the scope in which held steps count from their positions, for a review that goes back to this time.
+    /// It is judged apart from the rest, as if it were another shard's.
+    pub(crate) fn undated_scope(
         &self,
-        steps: &[Past],
+        since_us: u64,
         (scope, rewritten): (&Scope, &Rewritten),
         review: &Review,
         engine: &Engine,
     ) -> Scope {
-        let held = steps.iter().filter(|it| it.stamp.timing == Timing::Held);
+        let held = self.since(since_us, review).filter(|it| it.stamp.timing == Timing::Held);
         let Some(first_us) = held.map(|it| it.stamp.at_us).min() else { return Scope::default() };
-        let records = self.since(first_us.saturating_sub(LATELY_US), review);
-        let timed = gather(records.filter(|it| it.stamp.has_clock()), scope, rewritten);
-        reach::intersection(scope, &reach::scope_of(timed, engine))
-    }
-}
-
-/// Has the held steps that touch nothing in that scope count from their positions.
-pub(crate) fn undate_outside(steps: &mut [Past], dated: &Scope) {
-    for past in steps.iter_mut().filter(|it| it.stamp.timing == Timing::Held) {
-        if !reach::touches(&past.reach, dated) {
-            let stamp = &mut past.stamp;
-            (stamp.at_us, stamp.behind_us, stamp.timing) = (stamp.as_of_us(), 0, Timing::Untimed);
-        }
+        let from_us = first_us.min(since_us).saturating_sub(LATELY_US);
+        let undated = |side: &Scope| {
+            let part = reach::intersection(scope, side);
+            let timed = self.since(from_us, review).filter(|it| it.stamp.has_clock());
+            let dated = reach::scope_of(gather(timed, &part, rewritten), engine);
+            reach::intersection(&part, &reach::complement(&dated))
+        };
+        // A step that bears on rewritten addresses is taken to touch all of the scope that it is gathered for.
+        reach::union(&undated(&rewritten.sources), &undated(&reach::complement(&rewritten.sources)))
     }
 }
 

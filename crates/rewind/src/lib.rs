@@ -44,6 +44,8 @@ use hopcheck_order::review::{Found, Review, Task};
 
 pub use backfill::Backfill;
 use budget::Budget;
+use gather::gather;
+use held::Dates;
 pub use history::History;
 use replay::{Order, Replay};
 use rewrites::Rewritten;
@@ -51,6 +53,9 @@ use spans::Extent;
 
 /// Each piece of a rewind takes back every broad step, so smaller ones take longer in all.
 const PIECE_STEPS: usize = 8192;
+
+/// For each step, the time to go back to, the addresses in question, and its judgement there if that is known.
+type Accused = BTreeMap<Position, (u64, Scope, Option<Judgement>)>;
 
 impl History {
     /// Answers for the steps that this shard has. Those that it has forgotten are left out.
@@ -97,11 +102,11 @@ impl History {
         review: &Review,
         steps: &[(Position, Option<Judgement>)],
     ) -> Vec<Found> {
-        let (mut accused, rewritten) = (BTreeMap::new(), Rewritten::new(self, engine));
+        let (mut accused, rewritten) = (Accused::new(), Rewritten::new(self, engine));
         for (position, first) in steps {
             let Some(record) = self.get(*position).filter(|it| !it.was_safe) else { continue };
             let (scope, known) = match first {
-                Some(first) => own_part(first, engine),
+                Some(first) => own_part(first, engine.scope(), engine),
                 None => (rewritten.scope_of(record, engine), record.alarm.as_deref().cloned()),
             };
             if !scope.ranges().is_empty() {
@@ -110,22 +115,37 @@ impl History {
                 accused.insert(*position, (since_us, scope, known));
             }
         }
-        let Some(earliest_us) = accused.values().map(|it| it.0).min() else { return Vec::new() };
-        let scope = accused.values().flat_map(|it| it.1.ranges().iter().copied()).collect();
-        let (records, is_accused) =
-            (self.since(earliest_us, review), |it| accused.contains_key(&it));
-        let mut budget = Budget::new(engine.network().switch_slots(), 0);
-        let mut replay = Replay::new(
-            records,
-            (&scope, &rewritten),
-            Order::Positions,
-            review,
-            is_accused,
-            engine,
-        );
-        let dated = self.dated_scope(&replay.steps, (&scope, &rewritten), review, engine);
-        held::undate_outside(&mut replay.steps, &dated);
-        let mut found = Vec::new();
+        let Some((since_us, scope)) = span_of(&accused) else { return Vec::new() };
+        let undated = self.undated_scope(since_us, (&scope, &rewritten), review, engine);
+        let weigh = |accused, dates| self.weigh_accused(engine, review, &rewritten, accused, dates);
+        let mut found = if undated.ranges().is_empty() {
+            weigh(accused, Dates::Kept)
+        } else {
+            let part = |within: &Scope| narrowed(&accused, within, review, engine);
+            let mut found = weigh(part(&reach::complement(&undated)), Dates::Kept);
+            found.extend(weigh(part(&undated), Dates::Dropped));
+            found
+        };
+        // The first witnesses are weighed in a hurry, and a search follows if any is doubtful.
+        if !review.task.is_brief() {
+            self.name_blockers(&mut found, review, engine);
+        }
+        found
+    }
+
+    fn weigh_accused(
+        &self,
+        engine: &Engine,
+        review: &Review,
+        rewritten: &Rewritten,
+        accused: Accused,
+        dates: Dates,
+    ) -> Vec<Found> {
+        let Some((since_us, scope)) = span_of(&accused) else { return Vec::new() };
+        let steps = dates.apply(gather(self.since(since_us, review), &scope, rewritten));
+        let is_accused = |it| accused.contains_key(&it);
+        let mut replay = Replay::of(steps, &scope, Order::Positions, review, is_accused, engine);
+        let (mut budget, mut found) = (Budget::new(engine.network().switch_slots(), 0), Vec::new());
         while let Some(index) = replay.upcoming() {
             match accused.get(&replay.steps[index].position) {
                 Some((_, scope, known)) => found.extend(verdict::judge(
@@ -138,19 +158,33 @@ impl History {
                 None => replay.pass(),
             }
         }
-        // The first witnesses are weighed in a hurry, and a search follows if any is doubtful.
-        if !review.task.is_brief() {
-            self.name_blockers(&mut found, review, engine);
-        }
         found
     }
 }
 
-/// The witnesses that are for this shard's addresses, and those addresses.
-fn own_part(judgement: &Judgement, engine: &Engine) -> (Scope, Option<Judgement>) {
+fn span_of(accused: &Accused) -> Option<(u64, Scope)> {
+    let scope = accused.values().flat_map(|it| it.1.ranges().iter().copied()).collect();
+    Some((accused.values().map(|it| it.0).min()?, scope))
+}
+
+fn narrowed(accused: &Accused, within: &Scope, review: &Review, engine: &Engine) -> Accused {
+    let narrow = |(&position, (since_us, whole, known)): (_, &(_, Scope, Option<Judgement>))| {
+        let scope = reach::intersection(within, whole);
+        let known = match known {
+            _ if scope == *whole => known.clone(),
+            Some(first) if review.task.is_brief() => own_part(first, &scope, engine).1,
+            _ => None,
+        };
+        (!scope.ranges().is_empty()).then_some((position, (*since_us, scope, known)))
+    };
+    accused.iter().filter_map(narrow).collect()
+}
+
+/// The witnesses that are for these addresses, and their own.
+fn own_part(judgement: &Judgement, within: &Scope, engine: &Engine) -> (Scope, Option<Judgement>) {
     let own = judgement.violations.iter().filter_map(|witness| {
         let key = Key::of(&witness.header.resolve(engine.network())?);
-        engine.scope().holds(key).then(|| (KeyRange { first: key, last: key }, witness.clone()))
+        within.holds(key).then(|| (KeyRange { first: key, last: key }, witness.clone()))
     });
     let (addresses, violations): (Vec<_>, _) = own.unzip();
     (addresses.into_iter().collect(), Some(Judgement { violations, ..Judgement::default() }))

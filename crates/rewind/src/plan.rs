@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use foldhash::HashSet;
 use hopcheck_engine::Spread;
 use hopcheck_model::{Match, Network, Position, Scope, Violation};
-use hopcheck_order::Timing;
 use hopcheck_order::review::Review;
 
 use crate::budget::Budget;
@@ -86,8 +85,6 @@ pub(crate) struct Planner<'a, 'm> {
     pub budget: &'m Budget,
     pub lagging: Lagging<'a>,
     pub spans: Spans<'a>,
-    /// Where the dates of [held](crate::held) steps count.
-    pub dated: Scope,
     /// The late steps in question.
     pub late: HashSet<Position>,
     /// Those that have been asked about for a prefix as part of a [batch](Self::ask_batch).
@@ -100,9 +97,6 @@ impl<'a> Planner<'a, '_> {
         if let Some(only) = only {
             parts = parts.into_iter().flat_map(|part| reach::parts_within(only, part)).collect();
         }
-        let may_be_undated = own.stamp.timing == Timing::Held && ground != Ground::Suspected;
-        let is_undated = |it: &mut Part| may_be_undated && !self.dated.touches(it.0, it.1);
-        let undated = Vec::from_iter(parts.extract_if(.., is_undated));
         // The step may have come before an untimed one that is stamped earlier.
         if own.stamp.has_clock() {
             let from_us = own.stamp.at_us.saturating_sub(self.review.near_us);
@@ -123,8 +117,7 @@ impl<'a> Planner<'a, '_> {
         }
         let parts = parts.into_iter();
         if ground == Ground::Late {
-            // A timed report may yet come for the undated parts, and nothing shows the step to be inert there.
-            let stirred = parts.flat_map(|part| self.ask_late(own, part)).chain(undated).collect();
+            let stirred = parts.flat_map(|part| self.ask_late(own, part)).collect();
             self.mix.stirred.insert(own.position, stirred);
         } else {
             parts.for_each(|part| self.add(own, ground, part));

@@ -46,7 +46,18 @@ impl<'a> Replay<'a> {
         is_named: impl Fn(Position) -> bool,
         present: &Engine,
     ) -> Self {
-        let mut steps = gather(records, scope, rewritten);
+        Self::of(gather(records, scope, rewritten), scope, order, review, is_named, present)
+    }
+
+    /// The same for steps that have been gathered.
+    pub fn of(
+        mut steps: Vec<Past>,
+        scope: &Scope,
+        order: Order,
+        review: &'a Review,
+        is_named: impl Fn(Position) -> bool,
+        present: &Engine,
+    ) -> Self {
         let mut places: Vec<usize> = (0..steps.len()).collect();
         if order == Order::Time {
             keep_switch_order(&mut steps);

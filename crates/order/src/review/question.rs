@@ -166,6 +166,8 @@ pub struct Found {
     pub judgement: Judgement,
     /// It was judged in another order than the clocks give.
     pub swap: Option<Swap>,
+    /// It was judged on the cut of its position, since no timed change touches these packets.
+    pub is_on_own_cut: bool,
     /// Its past couldn't be judged in full: most often, it has so many close steps on its headers
     /// that some of their orders weren't tried.
     pub is_crowded: bool,
@@ -192,18 +194,32 @@ pub struct Swap {
 impl Found {
     pub fn new(position: Position, judgement: Judgement) -> Self {
         let (swap, is_crowded, blockers, unheard, is_wide, latest_us) = Default::default();
-        Self { position, judgement, swap, is_crowded, blockers, unheard, is_wide, latest_us }
+        let is_on_own_cut = false;
+        Self {
+            position,
+            judgement,
+            swap,
+            is_on_own_cut,
+            is_crowded,
+            blockers,
+            unheard,
+            is_wide,
+            latest_us,
+        }
     }
 
     /// Joins the shards' replies into one entry for each position and cut.
     pub fn merge(parts: impl IntoIterator<Item = Found>) -> Vec<Found> {
         let mut found: Vec<Found> = parts.into_iter().collect();
         found.sort_by(|a, b| {
-            let [a, b] = [a, b].map(|it| (it.position, &it.swap, !it.judgement.unexpected));
+            let [a, b] = [a, b]
+                .map(|it| (it.position, &it.swap, it.is_on_own_cut, !it.judgement.unexpected));
             a.cmp(&b)
         });
         found.dedup_by(|later, kept| {
-            let same = later.position == kept.position && later.swap == kept.swap;
+            let same = later.position == kept.position
+                && later.swap == kept.swap
+                && later.is_on_own_cut == kept.is_on_own_cut;
             if same {
                 kept.blockers.append(&mut later.blockers);
                 kept.unheard.append(&mut later.unheard);
