@@ -211,13 +211,15 @@ fn nor_does_a_fork_that_proves_afresh_and_takes_the_engines_place() {
 
 #[test]
 fn a_backlog_of_alarms_is_judged_no_faster_than_it_is_stored() {
-    const CHANGES: u64 = 80_000;
-    let (mut world, _) = start_with(5, 2, Some(1), (Settings::default(), Room::default()));
+    const CHANGES: u64 = 30_000;
+    let engine = Settings { work_in_order: 0, ..Settings::default() };
+    let (mut world, _) = start_with(5, 2, Some(1), (engine, Room::default()));
     world.set_pools(0);
     for seq in 1..=CHANGES {
         world.submit(route(2, seq, "10.0.3.0/24", ["right", "left"][seq as usize % 2]));
     }
     world.run_until("all are owed", |it| it.ledger.head().stored == Position(CHANGES));
+    assert_eq!(world.leader.status().lag, CHANGES);
     world.log_is_stalled = true;
     world.set_pools(usize::MAX);
     world.ticks(600);

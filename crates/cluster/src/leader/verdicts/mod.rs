@@ -241,8 +241,9 @@ impl Verdicts {
     fn decide(&mut self, position: Position, network: &Network) {
         let mut judgement = self.slot_mut(position).judgement.take();
         if let Some(found) = judgement.take_if(|it| position <= self.stored() && it.hops() > 0) {
-            self.settling.insert(position, found.hops());
-            self.settling_hops += found.hops();
+            let hops = found.hops().max(HOPS_PER_EXCEPTION);
+            self.settling.insert(position, hops);
+            self.settling_hops += hops;
             return self.lacking_seqs.push((position, *found));
         }
         if let Some(judgement) = &mut judgement {
