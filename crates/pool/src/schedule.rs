@@ -358,13 +358,15 @@ mod tests {
         let mut backlog = Backlog(Schedule::new(1), BTreeMap::new(), Class::Verdict);
         let jobs = Vec::from_iter((0..100).map(|_| backlog.add(300)));
         backlog.run(100 * 25);
-        while backlog.1.len() > 1 {
-            assert!(backlog.1.values().filter(|&&left| left < 300 - 25).count() <= 3);
+        while backlog.1.len() > 3 {
+            let served = backlog.1.values().map(|&left| left < 300 - 25);
+            assert!(!served.skip(3).any(|it| it), "only the three oldest are served");
             let short = backlog.add(20);
             backlog.run(20);
             assert!(!backlog.1.contains_key(&short));
             backlog.run(100);
         }
+        // Those that are served together share the core, and may end in any order.
         assert!(backlog.1.contains_key(&jobs[99]));
     }
 
