@@ -3,14 +3,21 @@
 //! An ACL on all of a stub's links lies before any fork of its own packets, or is part of its exits'. No
 //! other switch's colour has it, so it needs to be like no other ACL, and gets a zone of its own. An edit
 //! of it then makes no mark. Any sorting into zones is sound, so a stub that begins to relay only costs marks.
+//!
+//! A stub's exits and null routes have [`Colour::EXIT`](super::Colour::EXIT), which leaves its `in` ACL out. So:
+//!
+//! - A null route's mark says that it may deny.
+//! - Where a rule sends a class to such a state by a link that lacks the ACL, the stub is marked as uneven.
+//!   Any other path to it passes the ACL that its exits are compared with.
 
 use hopcheck_model::SwitchId;
-use hopcheck_tables::{Does, PortId, Side, Tables, User};
+use hopcheck_tables::{Does, PortId, PortMask, Side, Tables, User};
 
 /// A switch that its neighbours have more routes to than this is taken to relay.
 const MOST_ARRIVING: usize = 1 << 16;
 
-pub(super) fn is_stub(tables: &Tables, id: SwitchId) -> bool {
+/// The ACL may leave out `bare` links, if they lead to other switches with edge ports, as a pair's link does.
+pub(super) fn is_stub(tables: &Tables, id: SwitchId, bare: &PortMask) -> bool {
     let (switch, layers, mut looks) = (tables.switch(id), &tables.layers, 0);
     let wiring = switch.wiring(Side::After);
     let route = |layer, at| tables.longest(Side::After, &layers.chain(layer), at).map(|it| it.1);
@@ -33,7 +40,9 @@ pub(super) fn is_stub(tables: &Tables, id: SwitchId) -> bool {
             })
         })
     };
-    !wiring.edges.is_empty()
+    let has_edges = |id| !tables.switch(id).wiring(Side::After).edges.is_empty();
+    has_edges(id)
+        && bare.iter().all(|link| has_edges(wiring.peer(link).0))
         && !switch.filters.any_forwards()
         && !wiring.links.iter().map(|link| wiring.peer(link)).any(relays_from)
 }

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::steers::Steer;
 use super::{Steers, flag, local_flaws};
-use crate::acl::Colour;
+use crate::acl::{Colour, Zones};
 use crate::marks::Flaws;
 use crate::rewrites::Access;
 
@@ -33,6 +33,11 @@ impl Part {
     pub fn local_flaws(&self, switch: &Switch) -> Flaws {
         let may_deny = self.action == ActionId::DISCARD && Colour::of(self.label) == Colour::EXIT;
         local_flaws(switch, self.action) | Flaws::UNEVEN.when(may_deny)
+    }
+
+    /// One of its switch's links, if their `in` ACL counts as part of its exits'.
+    pub fn arrival(&self, tables: &Tables, zones: &Zones, switch: SwitchId) -> Option<PortId> {
+        (Colour::of(self.label) == Colour::EXIT).then(|| zones.arrival(tables, switch))?
     }
 
     pub fn access(&self) -> Access {
