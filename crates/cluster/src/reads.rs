@@ -178,12 +178,12 @@ pub fn supply(
             // A replica must have seen every step that a late report could make it take back.
             let start = before_floor(ledger, &memory_in(&head))
                 .map_or(head.stored, |it| it.min(head.stored));
-            let (scope, start) = match need {
-                Need::TablesAt(_, at) => (scope, at),
-                Need::Within(_, at, within) => (within, at),
-                _ => (scope, start),
+            let (tables, start) = match need {
+                Need::TablesAt(_, at) => (ledger.shard_tables(&scope, at), at),
+                Need::Within(_, at, within) => (ledger.tables(&within, at), at),
+                _ => (ledger.shard_tables(&scope, start), start),
             };
-            let mut tables = match ledger.tables(&scope, start) {
+            let mut tables = match tables {
                 Err(Error::NotRetained { .. }) => return Ok(_ = send(Supply::Gone)),
                 tables => tables?,
             };

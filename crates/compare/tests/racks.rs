@@ -2,7 +2,10 @@
 
 mod fabric;
 
+use std::sync::Arc;
+
 use hopcheck_compare::Case;
+use hopcheck_model::{Edit, Name};
 use serde_json::{Value, json};
 
 use self::fabric::{add, change, fabric, filter, loaded, out, route, subnet, with};
@@ -68,6 +71,30 @@ fn a_null_route_keeps_its_racks_zone_out_of_the_colours_upstream() {
         add(&mut case, spine, [route("10.1.0.0/24", json!({"ports": ["leaf0", "leaf1"]}))]);
     }
     assert_eq!(loaded(&case).proof_size(), (bare_marks() + 2, 0));
+}
+
+fn guarded(case: &mut Case, rack: usize) {
+    let own = on_uplinks("own", 9, json!({"dst": format!("10.0.{rack}.0/24")}), "permit");
+    add(case, &format!("leaf{rack}"), [own, on_uplinks("rest", 1, json!({}), "deny")]);
+}
+
+#[test]
+fn a_link_between_two_racks_needs_no_acl() {
+    let mut case = fabric(RACKS, 2, 1);
+    let ends =
+        ["leaf0", "leaf1"].map(|it| (case.network.switch_id(it).unwrap(), Name::from("peer")));
+    Arc::make_mut(&mut case.network).apply(&Edit::AddLink(ends)).unwrap();
+    (0..RACKS).for_each(|rack| guarded(&mut case, rack));
+    assert_eq!(loaded(&case).proof_size(), (bare_marks(), 0));
+}
+
+#[test]
+fn a_rack_that_relays_by_mistake_has_no_mark_for_its_final_deny() {
+    let mut case = fabric(RACKS, 2, 1);
+    add(&mut case, "spine0", [route("10.9.0.0/24", out("leaf0"))]);
+    (0..RACKS).for_each(|rack| guarded(&mut case, rack));
+    let step = change(&case, "leaf1", [route("10.0.2.0/24", out("spine0"))]).into();
+    assert!(loaded(&case).claims_about(&step).unwrap().unwrap().suspects.is_empty());
 }
 
 #[test]

@@ -131,7 +131,8 @@ pub(crate) fn merge(sources: Vec<Source>, selection: Selection) -> (NamedMerge, 
             break;
         }
     }
-    let named = NamedMerge { heads: Heads::new(named.len()), cursors: named, survival };
+    let named =
+        NamedMerge { heads: Heads::new(named.len()), cursors: named, survival, shard: None };
     let routes = RouteMerge {
         heads: Heads::new(routes.len()),
         cursors: routes,
@@ -184,11 +185,19 @@ impl<K: Ord + Clone> Heads<K> {
     }
 }
 
+/// A filter that can match nothing is no shard's, so each keeps it.
+fn is_foreign(op: &Op, shard: &Scope) -> bool {
+    matches!(op, Op::SetFilter(it)
+        if !shard.can_match(&it.matching) && !it.matching.is_empty() && !it.concerns_every_shard())
+}
+
 /// Groups, filters, ports and unmodelled rules.
 pub(crate) struct NamedMerge {
     cursors: Vec<NamedCursor>,
     heads: Heads<NamedKey>,
     survival: Survival,
+    /// If there is one, the filters that it has no use for are left out.
+    pub shard: Option<Scope>,
 }
 
 impl NamedMerge {
@@ -201,6 +210,7 @@ impl NamedMerge {
             if let Some(op) = &self.cursors[age].current
                 && Named::of(op).is_some_and(|key| !key.removes)
                 && self.survival.wants(switch)
+                && self.shard.as_ref().is_none_or(|it| !is_foreign(op, it))
                 && (table.outlasts_a_clear() || self.survival.spares(switch, age))
             {
                 block.push(switch, op);

@@ -49,6 +49,13 @@ impl Ledger {
         self.select(scope.clone().into(), position)
     }
 
+    /// Likewise, less the filters that a shard of that scope would drop.
+    pub fn shard_tables(&self, scope: &Scope, position: Position) -> Result<TableStream, Error> {
+        let mut stream = self.tables(scope, position)?;
+        stream.merges.iter_mut().for_each(|(named, _)| named.shard = Some(scope.clone()));
+        Ok(stream)
+    }
+
     /// One switch's tables at a position. This reads every switch's.
     pub fn switch_tables(&self, switch: SwitchId, position: Position) -> Result<Tables, Error> {
         let mut tables = Tables::default();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_ledger::{Error, Ledger, Placement};
-use hopcheck_model::{Key, Position, Scope, Seq, SwitchId, Tables};
+use hopcheck_model::{Key, Op, Position, Scope, Seq, SwitchId, Tables};
 use rand::Rng;
 
 use crate::generate::Generator;
@@ -126,6 +126,15 @@ fn tables(
     assert_eq!(found, expected, "at {position}");
     assert_eq!(ops.len(), expected.values().map(|it| it.to_ops().len()).sum::<usize>());
     assert!(ops.iter().map(|(_, op)| op.route()).is_sorted());
+
+    let is_kept = |(_, op): &&(SwitchId, Op)| match op {
+        Op::SetFilter(it) if !it.matching.is_empty() => {
+            scope.can_match(&it.matching) || it.concerns_every_shard()
+        }
+        _ => true,
+    };
+    let blocks = ledger.shard_tables(scope, position)?.collect::<Result<Vec<_>, _>>()?;
+    assert!(blocks.iter().flat_map(|it| it.iter()).eq(ops.iter().filter(is_kept).cloned()));
 
     let routes: Vec<_> = ops.iter().filter_map(|(_, op)| op.route()).collect();
     let histogram = ledger.histogram(scope, position, 8)?;
