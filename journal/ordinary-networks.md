@@ -30,3 +30,30 @@ With a zone for each rack that took 5.7 million placeholders, and 7 s for the pr
 
 Such a null route now has an exit's colour. Its ACL is then in no colour and no exit's, so its mark says that it may deny, as a denying route's does. That mark is quiet unless the class is delivered somewhere.
 An earlier try kept racks whose null route lay behind a fork out of zones of their own. One stretched subnet then brought back the 50 cores.
+
+## A link between two racks
+
+The generator's sites were cleared, so we varied them: ACLs on the way out, subnets that are null routes, gateways on every leaf, templates for any destination, and a link between each pair of leaves.
+Such a link has no ACL, so the rack's ACL wasn't on all its links, and the 65 cores were back.
+
+A rack's ACL may now leave out links to other racks. Its exits keep their colour, and a rule that sends a class to one by such a link marks the rack for that class. When the class is next proved afresh, the ACL goes into its colours, and the mark goes.
+That gives 0.22 cores. A final deny on any switch with edge ports now also gets a zone, so a rack that relays one prefix by mistake doesn't mark every header.
+
+| condition | the case that fails without it |
+|---|---|
+| A null route of an exit's colour may deny | `null-route-behind-a-racks-acl` |
+| A route by a link that lacks the ACL marks the rack | `route-past-a-racks-acl` |
+| So does a filter | `filter-past-a-racks-acl` |
+| A filter for edge ports with one such next hop is checked in every class | None found. It doesn't fork, so this may be redundant |
+| An audit asks about the ACL before a null route whose class only a filter delivers | None found. That filter's own marks seem to cover it |
+
+**Not done:** an address that every leaf delivers for itself, and that no route leads to, still has a mark on each leaf whose ACL differs. Only steps that touch it pay: 2 ms for a change of uplinks at 600 switches.
+
+## A deny that is split across the fence
+
+A compiler may split one deny into several, of which some lie inside the fence. The proof has to take that up, so it counted as an edit, and was searched. If each line matches what it did, no packet fares otherwise, so it now has no suspects.
+
+## Filters at the load
+
+A log node sent every filter to every replica, which dropped those of other shards. Where 98% of the rules are permits between pods, that was most of the load. It now leaves them out.
+Each replica's stream still reads all of them from disk, and each edit of a filter still goes to every shard.

@@ -85,7 +85,7 @@ fn a_link_between_two_racks_needs_no_acl() {
         ["leaf0", "leaf1"].map(|it| (case.network.switch_id(it).unwrap(), Name::from("peer")));
     Arc::make_mut(&mut case.network).apply(&Edit::AddLink(ends)).unwrap();
     (0..RACKS).for_each(|rack| guarded(&mut case, rack));
-    assert_eq!(loaded(&case).proof_size(), (bare_marks(), 0));
+    assert_eq!(marks(&case), bare_marks());
 }
 
 #[test]
@@ -93,7 +93,8 @@ fn a_rack_that_relays_by_mistake_has_no_mark_for_its_final_deny() {
     let mut case = fabric(RACKS, 2, 1);
     add(&mut case, "spine0", [route("10.9.0.0/24", out("leaf0"))]);
     (0..RACKS).for_each(|rack| guarded(&mut case, rack));
-    let step = change(&case, "leaf1", [route("10.0.2.0/24", out("spine0"))]).into();
+    let edit = on_uplinks("web", 10, json!({"dst": "10.0.1.0/24", "dport": 80}), "deny");
+    let step = change(&case, "leaf1", [edit]).into();
     assert!(loaded(&case).claims_about(&step).unwrap().unwrap().suspects.is_empty());
 }
 

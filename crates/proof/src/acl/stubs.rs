@@ -1,6 +1,6 @@
 //! Finds the *stubs*: switches with edge ports, such as racks, that send no packet from a link on to another.
 //!
-//! An ACL on all of a stub's links lies before any fork of its own packets, or is part of its exits'. No
+//! An ACL on a stub's uplinks lies before any fork of its own packets, or is part of its exits'. No
 //! other switch's colour has it, so it needs to be like no other ACL, and gets a zone of its own. An edit
 //! of it then makes no mark. Any sorting into zones is sound, so a stub that begins to relay only costs marks.
 //!
