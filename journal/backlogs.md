@@ -47,6 +47,7 @@ By itself, on one shard of 15 at a time, it took the reboots' longest step to 96
 **An odd exit has one mark.** What was left of the pod was a border that loses the pod's aggregate, and so becomes an exit for 24,000 hosts. Each host got 57 marks, 1.4 million in all, again for each border.
 One mark at the border now stands for them. That took the same shard's longest step from 1,875 to 53 ms, and it is where the 7.8 GiB had gone.
 The trial of this idea spared the hosts' classes whenever an exit became odd. But an old exit may have stood for its layer's others in those classes. So only one that is new, or was odd already, spares them.
+Four bugs were planted in it. A scene of all short sequences caught two in 45 s, and the others took cases written by hand. All four are kept.
 
 ## Wrong guesses
 
