@@ -57,3 +57,19 @@ A compiler may split one deny into several, of which some lie inside the fence. 
 
 A log node sent every filter to every replica, which dropped those of other shards. Where 98% of the rules are permits between pods, that was most of the load. It now leaves them out.
 Each replica's stream still reads all of them from disk, and each edit of a filter still goes to every shard.
+
+## The last shard held every filter
+
+`sdn_flows` and `direct_connect` cost seven and three times as much in 8 shards as whole, and one shard of `acl-tiers` took 9 s to prove where others took 1.4.
+It was always the last. Its range runs on through the VRFs that don't exist yet, where every filter that names no VRF can match. So it kept all of them, without their routes, and marked their dead ends.
+
+It now keeps only the filters for its addresses in the VRFs that it was built with. A step that adds a VRF has it mirror that VRF first, by the fetch that rewrites use. The tables refuse such a step otherwise, so a path that forgot would panic, and not answer wrongly.
+We also thought of keeping those filters out of the proof alone. That needs no fetch, but leaves the load and the memory.
+
+| | before | after |
+|---|---|---|
+| `sdn_flows`, 8 shards | 2.6 cores, longest step 376 ms | 1.0 cores, 12 ms |
+| `direct_connect`, 8 shards | 2.9 cores | 1.5 cores |
+| 500 nodes with 3.6 million permits, 15 shards | 1.7 cores, 1.5 GB | 1.2 cores, 0.9 GB |
+
+The price is that the first VRF which is added to such a network waits for that fetch.

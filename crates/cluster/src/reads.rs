@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use hopcheck_engine::{Engine, Settings};
 use hopcheck_ledger::{Error, Ledger, Placed, Query};
-use hopcheck_model::{Judgement, KeyRange, Notice, Op, Position, Scope, Seq, SwitchId, Targets};
+use hopcheck_model::{
+    Judgement, Key, KeyRange, Notice, Op, Position, Scope, Seq, SwitchId, Targets,
+};
 use hopcheck_order::review::{Memory, Recall};
 
 pub use crate::inverses::next_inverse;
@@ -200,7 +202,8 @@ pub fn supply(
                 tables => tables?,
             };
             has_base()?;
-            // The shard has all else that isn't a route.
+            // The shard has all else that isn't a route. The last may lack the filters of its newer VRFs.
+            let scope = if scope.holds(Key::MAX) { Scope::default() } else { scope };
             let is_lacked = |op: &Op| {
                 matches!(op, Op::SetFilter(it) if !scope.can_match(&it.matching))
                     && targets.has_rule(op)

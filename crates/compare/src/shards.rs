@@ -194,6 +194,7 @@ impl Shards {
 }
 
 fn loaded(mut engine: Engine, base: &[Change], intents: Option<&Step>) -> Engine {
+    engine.leave_out_later_vrfs();
     let supply = |engine: &mut Engine| base.iter().for_each(|it| engine.load(it.switch, &it.ops));
     supply(&mut engine);
     mirror(&mut engine, &Step::default(), supply);

@@ -27,7 +27,7 @@ impl<T: Clone> Gate<T> {
             targets.any(|(target, _)| is_large(target) || !view.targets.covers(target))
                 || it.step.ops().any(|(_, op)| op.reaches_far())
         };
-        let tied = self.line.iter().filter(|it| it.packed.may_need_other_routes);
+        let tied = self.line.iter().filter(|it| it.packed.may_need_other_rules);
         let overdue = tied.filter(|it| may_fetch(&it.candidate)).find_map(|entry| {
             let by_us = view.now_us.checked_sub(lasts_us(entry.candidate.fetches))?;
             self.rounds.take_unapplied(entry.round()?, by_us)

@@ -47,7 +47,7 @@ pub enum Role {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packed {
     pub bytes: Bytes,
-    pub may_need_other_routes: bool,
+    pub may_need_other_rules: bool,
     /// If it alters nothing but the tables of one.
     pub switch: Option<SwitchId>,
     /// Holds its footprint, if it has one. Only the leader needs it.
@@ -69,7 +69,7 @@ impl Packed {
         };
         Self {
             bytes: postcard::to_stdvec(step).expect("a step is plain data").into(),
-            may_need_other_routes: step.ops().any(|(_, op)| op.may_need_other_routes()),
+            may_need_other_rules: step.may_need_other_rules(),
             switch: sole_switch(step),
             hull,
         }

@@ -52,7 +52,8 @@ impl Ledger {
     /// Likewise, less the filters that a shard of that scope would drop.
     pub fn shard_tables(&self, scope: &Scope, position: Position) -> Result<TableStream, Error> {
         let mut stream = self.tables(scope, position)?;
-        stream.merges.iter_mut().for_each(|(named, _)| named.shard = Some(scope.clone()));
+        let filtered = scope.for_filters(stream.setup.network.vrf_slots());
+        stream.merges.iter_mut().for_each(|(named, _)| named.shard = Some(filtered.clone()));
         Ok(stream)
     }
 

@@ -120,6 +120,20 @@ impl Scope {
         self.within(range).next() == Some(range)
     }
 
+    /// The part for which a shard keeps filters, in a network with this many VRFs.
+    ///
+    /// The last shard also has the VRFs that are yet to come, on which every filter that names no VRF would
+    /// act. It does without those until one comes, unless it has a whole VRF already.
+    pub fn for_filters(&self, vrf_slots: usize) -> Scope {
+        let last = VrfId(vrf_slots.saturating_sub(1) as u32);
+        if !self.holds(Key::MAX) || Family::ALL.iter().all(|&it| self.covers(last, Prefix::all(it)))
+        {
+            return self.clone();
+        }
+        let KeyRange { last, .. } = KeyRange::of(last, Prefix::all(Family::V6));
+        self.within(KeyRange { first: Key::MIN, last }).collect()
+    }
+
     /// Whether a header of the scope may match, in any VRF that there is or may come to be.
     pub fn can_match(&self, matching: &Match) -> bool {
         let families = Family::ALL

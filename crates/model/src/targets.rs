@@ -4,7 +4,9 @@
 //! target matters to other headers too, so a shard mirrors the targets of the rewrites that it holds.
 //! So does any route of a switch whose premises reach far, which every shard follows.
 
-use crate::{Action, Family, KeyRange, Match, Op, Prefix, Rewrite, Scope, Step, SwitchId, VrfId};
+use crate::{
+    Action, Edit, Family, KeyRange, Match, Op, Prefix, Rewrite, Scope, Step, SwitchId, VrfId,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -73,12 +75,15 @@ impl Action {
     }
 }
 
-impl Op {
-    /// Whether it sets a rewrite, or a premise that reaches far.
-    pub fn may_need_other_routes(&self) -> bool {
-        self.rewrite().is_some() || self.reaches_far()
+impl Step {
+    /// Whether it sets a rewrite or a premise that reaches far, or adds a VRF.
+    pub fn may_need_other_rules(&self) -> bool {
+        self.ops().any(|(_, op)| op.rewrite().is_some() || op.reaches_far())
+            || self.edits.iter().any(|it| matches!(it, Edit::AddVrf { .. }))
     }
+}
 
+impl Op {
     fn ends_tunnels(&self) -> bool {
         self.rewrite().is_some_and(|it| it.decap)
     }

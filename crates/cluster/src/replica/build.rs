@@ -18,7 +18,8 @@ pub struct Builder {
 
 impl Builder {
     /// `engine` is empty, and is about to be given the rules for [`Need::Tables`] at `position`.
-    pub fn new(engine: Engine, position: Position) -> Self {
+    pub fn new(mut engine: Engine, position: Position) -> Self {
+        engine.leave_out_later_vrfs();
         Self { engine, position, takes_followed_routes: false }
     }
 

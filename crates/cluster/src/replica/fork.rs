@@ -87,7 +87,7 @@ impl Replica {
     fn lacks_for(&mut self, question: &Question) -> Targets {
         match question {
             Question::Try(trial) | Question::DryRun(trial) => {
-                let steps = trial.steps.iter().filter(|it| it.0.may_need_other_routes);
+                let steps = trial.steps.iter().filter(|it| it.0.may_need_other_rules);
                 self.prepare_for(&Vec::from_iter(steps.map(|it| it.0.unpack())))
             }
             Question::Plan(script) => self.prepare_for(script.steps.values()),

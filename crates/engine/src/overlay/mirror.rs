@@ -3,7 +3,7 @@
 
 use std::cell::LazyCell;
 
-use hopcheck_model::{Step, Target, Targets};
+use hopcheck_model::{Edit, Step, Target, Targets};
 use hopcheck_tables::Dest;
 
 use crate::Engine;
@@ -15,10 +15,24 @@ impl Engine {
         self.lacking(self.plane.rewrites.targets())
     }
 
-    /// The targets that must be mirrored before the step is applied, for the rewrites that it installs.
+    /// Has it keep only the filters of [its scope in the present VRFs](hopcheck_model::Scope::for_filters).
+    /// Call it before anything is loaded. A step that adds a VRF may then [lack](Self::lacks_for) the others.
+    pub fn leave_out_later_vrfs(&mut self) {
+        self.plane.tables.filtered = self.scope().for_filters(self.network().vrf_slots());
+    }
+
+    /// The targets that must be mirrored before the step is applied, for the rewrites that it installs and
+    /// the VRFs that it adds.
     pub fn lacks_for(&self, step: &Step) -> Targets {
         let targets = step.ops().flat_map(|(_, op)| op.targets());
-        self.lacking(targets.filter(|it| self.plane.tables.holds(it.1)).map(|it| it.0))
+        let mut lacking =
+            self.lacking(targets.filter(|it| self.plane.tables.holds(it.1)).map(|it| it.0));
+        for edit in &step.edits {
+            if let Edit::AddVrf { id, .. } = *edit {
+                lacking.extend(self.plane.tables.unfiltered(id));
+            }
+        }
+        lacking
     }
 
     /// Whether it lacks any of the rules that can act on a target.
@@ -65,7 +79,8 @@ impl Engine {
     pub fn has_idle_mirror(&self, classes: usize) -> bool {
         let (layers, targets) = (&self.plane.tables.layers, LazyCell::new(|| self.targets()));
         let is_large = |target: &Target| {
-            let dests = target.vrfs(layers.vrf_slots()).map(|vrf| Dest { vrf, prefix: target.dst });
+            let vrfs = target.vrfs(layers.vrf_slots()).filter(|it| it.index() < layers.vrf_slots());
+            let dests = vrfs.map(|vrf| Dest { vrf, prefix: target.dst });
             let mut dests = dests.take_while(|it| !it.is_host());
             dests.any(|it| !layers.has_fewer_inside(it, classes))
         };

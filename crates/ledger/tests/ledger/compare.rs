@@ -127,9 +127,10 @@ fn tables(
     assert_eq!(ops.len(), expected.values().map(|it| it.to_ops().len()).sum::<usize>());
     assert!(ops.iter().map(|(_, op)| op.route()).is_sorted());
 
+    let filtered = scope.for_filters(plain.setup(position).network.vrf_slots());
     let is_kept = |(_, op): &&(SwitchId, Op)| match op {
         Op::SetFilter(it) if !it.matching.is_empty() => {
-            scope.can_match(&it.matching) || it.concerns_every_shard()
+            filtered.can_match(&it.matching) || it.concerns_every_shard()
         }
         _ => true,
     };

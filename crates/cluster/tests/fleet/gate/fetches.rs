@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hopcheck_cluster::message::GateMode;
 use hopcheck_model::{Change, Kind, Position, Seq, SwitchId};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -175,6 +176,33 @@ fn a_shard_gives_up_the_tables_of_a_withdrawn_leak_and_fetches_them_anew_for_the
     world.report("s0", 5, &[leak]);
     let verdict = world.verdict(world.sent.len() - 1);
     assert!(verdict.violations.iter().any(|it| it.kind == Kind::Loop && it.header.vrf == "tenant"));
+}
+
+#[test]
+fn the_last_shard_takes_filters_for_any_vrf_only_when_one_is_added() {
+    let (mut world, _) = start(1, &THREE, Some(3));
+    let rules = |world: &mut World| {
+        pass_two_minutes(world);
+        world.leader.status().shards[2].rules
+    };
+    let own = rules(&mut world);
+    for (switch, port) in [("s0", "right"), ("s1", "left")] {
+        let turn = deny("turn", r#""dst": "10.0.1.0/24""#);
+        world.report(
+            switch,
+            1,
+            &[&turn.replace(r#""deny""#, &format!(r#"{{"ports": ["{port}"]}}"#))],
+        );
+    }
+    assert_eq!(rules(&mut world), own);
+    let loops = |it: &hopcheck_model::Violation| it.kind == Kind::Loop && it.header.vrf == "tenant";
+    let line = r#"{"edits": [{"op": "add_vrf", "vrf": "tenant"}]}"#;
+    let turned_down = world.edit(Some(GateMode::IfSafe), &[line]).expect("it loops");
+    assert!(turned_down.violations.iter().any(loops), "{turned_down:?}");
+    assert!(world.edit(None, &[line]).is_none());
+    let (_, verdict) = world.ledger.verdicts(Position(0)).map(Result::unwrap).last().unwrap();
+    assert!(verdict.violations.iter().any(loops), "{verdict:?}");
+    assert_eq!(rules(&mut world), own + 2);
 }
 
 #[test]
