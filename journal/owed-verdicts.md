@@ -45,7 +45,8 @@ A late finding's `position` is where it stands in `watch`, and it spells out its
 So a settling line keeps its change's own position, which names the cut, and is the same on the call and in `watch`. There it also has `stands_at`.
 The price is that a watcher over HTTP must count by `stands_at` when it resumes.
 
-`watch --until` doesn't wait for what is owed, as it doesn't for late findings. It would otherwise hang on an idle cluster for as long as the slowest step.
+At first `watch --until` ended at its position, as it does for late findings. Three testers' scripts then failed: they use it to wait until everything so far has its verdict, and users' scripts will too.
+So the command prints at once, and ends only when all through there is settled, unless no replica is working on it. The API keeps the plain bound.
 
 ## What still waits
 

@@ -395,7 +395,10 @@ impl Verdicts {
         let is_breaking = !is_known || all.clone().any(|it| it.kind == Kind::Intent);
         self.breaking.extend(is_breaking.then_some(position));
         self.looping.extend(all.clone().any(|it| it.kind == Kind::Loop).then_some(position));
-        if judgement.doubt == Some(Reason::TooComplex) || all.any(|it| it.kind == Kind::BlackHole) {
+        // Only a copy from before a restore is swept past an owed step.
+        if matches!(judgement.doubt, Some(Reason::TooComplex | Reason::Owed))
+            || all.any(|it| it.kind == Kind::BlackHole)
+        {
             self.losing.push(position);
         }
         for witness in &judgement.violations {

@@ -152,6 +152,16 @@ impl Printer {
         self.either(verdict, Plain(verdict))
     }
 
+    /// Whether any change has been printed as `owed`, and not yet settled.
+    pub fn has_debts(&self) -> bool {
+        !self.owed.is_empty()
+    }
+
+    /// Whether this verdict's has.
+    pub fn is_owed(&self, verdict: &Verdict) -> bool {
+        self.owed.contains_key(&(verdict.position, verdict.switch.clone(), verdict.seq))
+    }
+
     fn count(&mut self, verdict: &Verdict) {
         self.raise(Exit::of(verdict));
         *match verdict.result {

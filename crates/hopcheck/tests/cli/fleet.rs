@@ -42,7 +42,7 @@ fn under_changes(cluster: &mut Cluster, upset: impl FnOnce(&mut Cluster)) {
     let right = Run::new(&dir, &check, &sent).exits(1).verdicts();
     assert_eq!(verdicts.iter().map(brief).collect::<Vec<_>>(), right);
     let last = verdicts.last().unwrap()["position"].to_string();
-    assert_eq!(cluster.run("watch", &["--from", "0", "--until", &last], "").verdicts(), right);
+    assert_eq!(cluster.watch(&["--from", "0", "--until", &last]).verdicts(), right);
 }
 
 /// Sends each rack's prefix the right way, the wrong way and nowhere in turn.

@@ -171,7 +171,7 @@ fn changes_that_loop_only_together_are_never_both_recorded_while_nodes_die() {
         }
     }
     let last = cluster.status()["position"].to_string();
-    let history = cluster.run("watch", &["--from", "0", "--until", &last], "").exits(0).json();
+    let history = cluster.watch(&["--from", "0", "--until", &last]).exits(0).json();
     let gated = history.iter().filter(|verdict| verdict["switch"] != "c");
     assert_eq!(gated.map(|it| it["position"].as_u64().unwrap()).collect::<BTreeSet<_>>(), passed);
     cluster.run("audit", &[], "").exits(0);

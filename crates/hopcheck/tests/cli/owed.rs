@@ -125,6 +125,7 @@ fn watch_and_history_pass_what_is_owed_and_a_restarted_cluster_settles_it_and_pa
         + &change("spine1", 2, &[route("10.1.1.0/24", &["t1"])]);
     Running::start(&cluster, &["submit", "--release-ms", "0", "-"], &lines).next(2);
     let all = ["--from", "0", "--until", "2"];
+    eventually("no replica works", || (cluster.status()["ready"] == false).then_some(()));
     assert_eq!(briefs(&cluster.run("watch", &all, "").exits(3).json()), OWED);
     assert_eq!(briefs(&cluster.run("history", &[], "").json()), OWED);
     assert!(cluster.run("history", &["--result", "unsafe"], "").exits(3).stdout.is_empty());
@@ -147,4 +148,16 @@ fn watch_and_history_pass_what_is_owed_and_a_restarted_cluster_settles_it_and_pa
     assert!(hops.iter().any(|it| it["switch"] == "spine1" && it["seq"] == 1), "{alarm}");
     let found = cluster.run("history", &["--result", "unsafe"], "").exits(0).json();
     assert_eq!(briefs(&found), ["1: spine1 1 unsafe loop"]);
+}
+
+#[test]
+fn a_watch_with_an_end_prints_what_settles_its_lines_though_that_stands_later() {
+    let cluster = Cluster::fabric(&[]);
+    signal_verifiers(&cluster, Signal::SIGSTOP);
+    let submit = Running::start(&cluster, &["submit", "-"], &loop_and_repair());
+    eventually("both are owed", || (cluster.status()["owed"]["steps"] == 2).then_some(()));
+    signal_verifiers(&cluster, Signal::SIGCONT);
+    submit.next(2);
+    let lines = cluster.run("watch", &["--from", "1", "--until", "1"], "").exits(1).json();
+    assert_eq!(briefs(&lines), [OWED[0], SETTLED[0]]);
 }

@@ -78,9 +78,9 @@ fn a_cluster_answers_as_check_does_and_remembers_its_answers() {
     assert_eq!(verdicts[2]["meta"], json!({"ticket": 7}));
     assert_eq!(by_position(&cluster.submit(&changes).exits(1)), verdicts);
     let [second, last] = [1, 2].map(|index| verdicts[index]["position"].to_string());
-    let watched = cluster.run("watch", &["--from", "0", "--until", &last], "").exits(1);
+    let watched = cluster.watch(&["--from", "0", "--until", &last]).exits(1);
     assert_eq!(watched.json(), verdicts);
-    let watched = cluster.run("watch", &["--from", &last, "--until", &last], "").exits(0);
+    let watched = cluster.watch(&["--from", &last, "--until", &last]).exits(0);
     assert_eq!(watched.json(), verdicts[2..]);
 
     let cut = cluster.run("cut", &[&second], "").exits(0).json().remove(0);
@@ -107,7 +107,7 @@ fn a_refusal_names_its_line_and_submit_does_not_wait_for_its_gap() {
     assert!(plain.stdout.contains("tor1 seq 2 waits for tor1 seq 1"), "{}", plain.stdout);
     let mended = cluster.submit(&change("tor1", 1, &[])).exits(0).json().remove(0);
     let next = (mended["position"].as_u64().unwrap() + 1).to_string();
-    let watched = cluster.run("watch", &["--from", &next, "--until", &next], "");
+    let watched = cluster.watch(&["--from", &next, "--until", &next]);
     assert_eq!(watched.verdicts(), ["tor1 2 safe"]);
 }
 

@@ -26,7 +26,7 @@ fn segments(dir: &Path) -> Vec<PathBuf> {
 fn history(cluster: &Cluster, changes: &str) -> Vec<Value> {
     let mut lines = cluster.submit(changes).exits(1).json();
     let positions = [lines.len() / 2, lines.len() - 1].map(|i| lines[i]["position"].to_string());
-    lines.extend(cluster.run("watch", &["--from", "0", "--until", &positions[1]], "").json());
+    lines.extend(cluster.watch(&["--from", "0", "--until", &positions[1]]).json());
     lines.extend(cluster.run("cut", &[&positions[0]], "").exits(0).json());
     for line in &mut lines {
         line.as_object_mut().unwrap().remove("violations");

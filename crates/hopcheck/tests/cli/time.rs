@@ -28,7 +28,7 @@ pub fn settled(cluster: &Cluster, is_there: impl Fn(&[Value]) -> bool) -> Vec<Va
         let status = cluster.status();
         let is_quiet = status["late_reports"] == 0 && status["suspicions"] == 0;
         let until = status["position"].as_u64().filter(|_| is_quiet)?.to_string();
-        Some(cluster.run("watch", &["--from", "0", "--until", &until], "").json())
+        Some(cluster.watch(&["--from", "0", "--until", &until]).json())
             .filter(|lines| is_there(lines))
     })
 }
@@ -298,7 +298,7 @@ fn a_new_leader_doubts_nothing_for_the_resync_of_a_switch_that_was_no_source() {
     cluster.change_leader();
     eventually("spine2 has signed off", || (cluster.status()["sources"] == 0).then_some(()));
     verifiers.iter().for_each(|it| cluster.restart(it));
-    let verdict = cluster.run("watch", &["--from", "2", "--until", "2"], "").json().remove(0);
+    let verdict = cluster.watch(&["--from", "2", "--until", "2"]).json().remove(0);
     assert_eq!(verdict["result"], "unsafe", "{verdict}");
 }
 

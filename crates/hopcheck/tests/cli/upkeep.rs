@@ -39,7 +39,7 @@ fn changes(seqs: std::ops::RangeInclusive<u64>) -> String {
 
 fn history(cluster: &Cluster) -> Vec<(Value, Value, Value)> {
     let last = eventually("there is a status", || cluster.status()["position"].as_u64());
-    let watched = cluster.run("watch", &["--from", "0", "--until", &last.to_string()], "").json();
+    let watched = cluster.watch(&["--from", "0", "--until", &last.to_string()]).json();
     watched
         .iter()
         .map(|it| (it["position"].clone(), it["seq"].clone(), it["result"].clone()))

@@ -1,7 +1,7 @@
 //! Scripted traces in which a fault stands for long and all its reports come in time.
 
-use hopcheck_model::Step;
 use hopcheck_model::json::{parse_base_line, parse_change, parse_network};
+use hopcheck_model::{Position, Step};
 use hopcheck_order::Settings;
 
 use crate::service::{Log, Trace};
@@ -115,6 +115,21 @@ fn a_look_does_not_wait_for_the_verdicts_of_steps_that_it_says_nothing_of() {
 fn but_no_line_comes_before_its_own_steps_verdict_is_stored() {
     let trace = Trace { unstored_us: 0..2_000_000, ..rewritten(900) };
     assert!(none_missed(&trace, Settings::default()).notices.iter().all(|it| it.1 >= 2_000_000));
+}
+
+/// The first step is owed for 3 s, and so is `mid`'s in the second trace.
+#[test]
+fn a_late_finding_waits_for_its_own_step_if_that_is_owed_and_for_no_other() {
+    let elsewhere = || route("default", "192.0.2.0/24", r#""deny""#);
+    let trace = dropped(&[("in", elsewhere(), 60, 61), ("x", elsewhere(), 100, 900)], 200);
+    let first_us = |trace: &Trace, last: u64| {
+        let owed_us = (1..=last).map(|it| (Position(it), 3_000_000)).collect();
+        let log = none_missed(&Trace { owed_us, ..trace.clone() }, Settings::default());
+        log.notices.iter().map(|it| it.1).min().unwrap()
+    };
+    assert!(first_us(&trace, 1) < 1_900_000);
+    assert!(first_us(&trace, 2) >= 3_000_000);
+    assert!(first_us(&rewritten(900), 3) >= 3_000_000);
 }
 
 /// For 200 ms `mid` drops what `x` rewrites, and then the rewrite goes.

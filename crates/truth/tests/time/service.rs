@@ -52,6 +52,8 @@ pub struct Trace {
     pub stuck_us: Range<u64>,
     /// In this time no more verdicts are stored, as behind a step that takes long to judge.
     pub unstored_us: Range<u64>,
+    /// These steps' verdicts are stored as owed, each until its time.
+    pub owed_us: Vec<(Position, u64)>,
     /// These switches report no progress, and send each change as a request of its own.
     pub without_progress: Vec<SwitchId>,
     /// As in a wave, no search is taken to be cheap, and every step to have very many after it.
@@ -316,6 +318,12 @@ impl<'a> Service<'a> {
         if !self.trace.unstored_us.contains(&now_us.wrapping_sub(START_US)) {
             self.stored = Position(self.fed as u64);
         }
+        for &(position, until_us) in self.trace.owed_us.iter().filter(|it| it.0 <= self.stored) {
+            match now_us < START_US + until_us {
+                true => self.reviewer.handle_owed(position),
+                false => self.reviewer.handle_settled(position),
+            }
+        }
         self.reviewer.note_outage(|| !is_away, &self.sequencer);
         let is_stuck = |review: &Review| {
             matches!(review.task, Task::Rewind { .. })
@@ -471,7 +479,8 @@ impl Trace {
             .silences_us
             .iter()
             .map(|it| it.1.end)
-            .chain([self.away_us.end, self.unstored_us.end]);
+            .chain([self.away_us.end, self.unstored_us.end])
+            .chain(self.owed_us.iter().map(|it| it.1));
         end_us = ends_us.fold(end_us, |end_us, it| end_us.max(START_US + it + 1_200_000));
         // The sources must get past the last untimed change.
         let fast_us = self.nodes_skews_us.iter().map(|it| it.1.unsigned_abs()).max().unwrap_or(0);

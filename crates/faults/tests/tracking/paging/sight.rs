@@ -43,6 +43,21 @@ fn a_loop_whose_repair_is_logged_does_not_page_while_verdicts_wait() {
 }
 
 #[test]
+fn a_loop_whose_verdict_was_owed_pages_once_that_is_settled_with_no_sweep() {
+    let verdict = Fabric::new().scene().world.submit("spine1", vec![via(RACKS[0], &["d2"])]);
+    let mut scene = Fabric::new().scene();
+    scene.settle();
+    scene.leader.is_overtaxed = true;
+    place(&mut scene, "d2", Some(Judgement::owed()));
+    (0..3).for_each(|_| scene.round());
+    assert_eq!(scene.leader.paged.len(), 0);
+    let through = scene.world.ledger().head().stored;
+    scene.world.log(Entry::Verdicts { through, exceptions: vec![(through, verdict)] });
+    (0..3).for_each(|_| scene.round());
+    assert_eq!(scene.leader.paged.len(), 1);
+}
+
+#[test]
 fn a_suspected_loop_pages_once_the_switches_on_it_are_known_past_its_beginning() {
     let suspected =
         Fabric::new().scene().world.submit("spine1", vec![via(RACKS[0], &["d2"])]).violations;

@@ -107,6 +107,10 @@ pub fn labels(events: &[Event], answers: &[Answer]) -> Vec<Label> {
 impl From<Verdict> for Answer {
     fn from(verdict: Verdict) -> Answer {
         let Verdict { result, mut position, acked_us, answered_us, unchecked, .. } = verdict;
+        // A wait counts to the real verdict, which takes this one's place.
+        if verdict.is_owed() {
+            return Answer { acked_us, position, ..Answer::default() };
+        }
         let is_gated = verdict.recorded.is_some();
         let judged_on = position.take_if(|_| verdict.recorded == Some(false));
         let verdict = (result != Outcome::Safe).then(|| Box::new(verdict));
@@ -137,9 +141,6 @@ pub fn read_answers(
         let line = line?;
         let place = || hopcheck_model::json::place(&path.display().to_string(), line.number);
         let verdict: Verdict = serde_json::from_slice(&line.bytes).with_context(place)?;
-        if verdict.is_owed() {
-            continue;
-        }
         let id = verdict.switch.as_ref().and_then(|name| network.switch_id(name)).zip(verdict.seq);
         let index = id.and_then(|id| indexes.get(&id));
         answers[*index.with_context(|| format!("{}: the wave has no such change", place()))?] =
@@ -284,11 +285,8 @@ impl Driver {
             }
         });
         let running = replay.run(start_us, |id, verdict| {
-            // A wait counts to the real verdict.
-            if verdict.is_owed() {
-                return Ok(());
-            }
-            let turned_down = answers.pop_if(|it| it.0 == id as usize).map(|it| it.1.into());
+            let earlier = answers.pop_if(|it| it.0 == id as usize).map(|it| it.1.into());
+            let turned_down = earlier.filter(|_| !verdict.settles);
             let answer = Answer { turned_down, ..verdict.into() };
             answer.verdict.clone().map(|verdict| tell.send(Note::Alarm(verdict)));
             answers.push((id as usize, answer));

@@ -9,6 +9,10 @@ use hopcheck_model::{At, Position};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+/// So many positions are read at a time, in search of the lines that settle owed verdicts.
+const STRETCH: u64 = 100_000;
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
 /// Print the cut that a position names: each switch's highest seq at or before it
 #[derive(clap::Args)]
 pub struct CutArgs {
@@ -40,7 +44,7 @@ pub struct WatchArgs {
     /// Start at this position or time, or with 0, at the oldest that is retained [default: the next]
     #[arg(long, value_name = "POSITION|TIME")]
     from: Option<At>,
-    /// Stop after this position, waiting for it if need be, or after this past time
+    /// Stop after this position, or this past time, once all that is owed through there is settled
     #[arg(long, value_name = "POSITION|TIME")]
     until: Option<At>,
 }
@@ -83,10 +87,49 @@ impl WatchArgs {
             ended = client.follow(request, print) => ended.map_err(super::plain_error)?,
             never = mention_blind_spots(&client) => match never {},
         }
+        if let Some(until) = until {
+            await_debts(&client, Position(until), printer).await?;
+        }
         if self.from.is_none() && !has_printed {
             eprintln!("note: that position has passed; to see past verdicts, give --from too");
         }
         Ok(())
+    }
+}
+
+/// Waits for the verdicts that are owed through a position, and prints those that it has printed as `owed`. It gives
+/// up once a shard has no replica to work on them.
+async fn await_debts(
+    client: &Client,
+    until: Position,
+    printer: &mut Printer,
+) -> anyhow::Result<()> {
+    let mut from = until;
+    loop {
+        let status = status_of(client).await?;
+        let is_waiting = status.ready && status.owed.is_some_and(|it| it.first <= until);
+        while printer.has_debts() && from <= status.position {
+            let last = status.position.min(Position(from.0 + STRETCH));
+            let print = |entries: Vec<Watched>| {
+                for entry in entries {
+                    match entry {
+                        Watched::Settled(it) if printer.is_owed(&it) => printer.verdict(&it)?,
+                        _ => {}
+                    }
+                }
+                printer.flush()
+            };
+            client.watch(Some(from), Some(last), print).await.map_err(super::plain_error)?;
+            // More may yet be settled at the last position.
+            from = last;
+            if last == status.position {
+                break;
+            }
+        }
+        if !is_waiting {
+            return Ok(());
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
     }
 }
 

@@ -43,7 +43,7 @@ fn history(lab: &Lab) -> Vec<Value> {
 
 fn watched(cluster: &Cluster) -> Vec<Value> {
     let until = cluster.status()["stored"].to_string();
-    cluster.run("watch", &["--from", "0", "--until", &until], "").json()
+    cluster.watch(&["--from", "0", "--until", &until]).json()
 }
 
 /// Waits for an alarm of this kind for this destination, and returns its witness.

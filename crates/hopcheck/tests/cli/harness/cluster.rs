@@ -131,6 +131,24 @@ impl Cluster {
         Run::new(self.dir.path(), &all, stdin)
     }
 
+    /// Runs `watch`, with each settling line in the place of its `owed`. On busy cores any verdict may be late.
+    pub fn watch(&self, args: &[&str]) -> Run {
+        let change = |it: &Value| ["position", "switch", "seq"].map(|key| it[key].to_string());
+        eventually("all is settled", || {
+            let run = self.run("watch", args, "");
+            let lines = Vec::from_iter(run.json().into_iter().zip(run.stdout.lines()));
+            let settling = lines.iter().filter(|it| it.0["settles"] == true);
+            let settling: HashMap<_, _> = settling.map(|it| (change(&it.0), it.1)).collect();
+            let mut stdout = String::new();
+            for (line, text) in lines.iter().filter(|it| it.0["settles"] != true) {
+                stdout +=
+                    if line["reason"] == "owed" { settling.get(&change(line))? } else { text };
+                stdout += "\n";
+            }
+            Some(Run { stdout, code: run.code, stderr: run.stderr.clone() })
+        })
+    }
+
     pub fn submit(&self, changes: &str) -> Run {
         self.run("submit", &["-"], changes)
     }

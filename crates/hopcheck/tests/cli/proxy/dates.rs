@@ -13,7 +13,7 @@ use crate::harness::eventually;
 
 pub fn watched(lab: &Lab) -> Vec<Value> {
     let until = lab.cluster.status()["stored"].to_string();
-    lab.cluster.run("watch", &["--from", "0", "--until", &until], "").json()
+    lab.cluster.watch(&["--from", "0", "--until", &until]).json()
 }
 
 pub fn finds_a_loop(line: &Value) -> bool {

@@ -87,7 +87,7 @@ impl Fabric {
 
     /// Oldest first, once there are so many.
     fn changes(&self, count: usize) -> Vec<Value> {
-        self.cluster.run("watch", &["--from=1", &format!("--until={count}")], "");
+        self.cluster.watch(&["--from=1", &format!("--until={count}")]);
         self.cluster.run("history", &[], "").json().into_iter().rev().collect()
     }
 
@@ -128,7 +128,7 @@ fn skipped_states_leave_a_gap_and_a_switch_is_blind_while_silent_and_unmodelled_
     fabric.tor1.publish(coalesced);
     assert_eq!(fabric.verdicts(3), ["tor1 4 safe"]);
     let unchecked = eventually("watch says that they were skipped", || {
-        let all = fabric.cluster.run("watch", &["--from=0", "--until=3"], "").json();
+        let all = fabric.cluster.watch(&["--from=0", "--until=3"]).json();
         Some(Vec::from_iter(all.into_iter().filter(|it| it["unchecked"] == true)))
             .filter(|all| all.iter().any(|it| it["seq"] == 4))
     });
