@@ -57,3 +57,30 @@ So the command prints at once, and ends only when all through there is settled, 
 ## Tests
 
 The simulation's `debts` and the promise check's `Debts` stop every verifier until verdicts are owed, and then harm the leader. The promise check puts each settling line in the place of its `owed`, so every older check applies to it.
+
+## What it does in an incident
+
+Full-size `larkspur` on a quiet 32-core machine, with one watcher, at a66d8f16. Single runs. No answer was wrong.
+
+| | `watch`: p50, longest | narrow p99 | |
+|---|---|---|---|
+| `bad-acl`, seed 9108 | 1,017 and 1,055 ms | 2,310 ms | 578 verdicts were still owed 20 s after the wave |
+| `unmodelled`, seed 9109, the leader killed at 4.7 s | 753 and 1,159 ms | 287 ms | All were settled |
+
+So `watch` trails by the second that it gives a slow step, and no more. The narrow p99 still misses 100 ms. Those changes wait for their shards' work in order, which releasing can't help.
+
+## The calm day: not won back
+
+Storing each verdict before telling it took the calm p50 from 3.1 to 4.6 ms. We hoped that much of that was verdicts waiting for the next batch. These are full-size runs of 10 s on seeds 9100 and 9101. The first two runs had a busy host.
+
+| verdicts go to the log | p50, ms | p99, ms | cores of the three log nodes |
+|---|---|---|---|
+| With the next batch, or after 1 ms (kept) | 5.56, 4.96 | 31, 11.9 | 3.1, 3.1 |
+| At once | 5.32, 4.70 | 23, 11.9 | 4.0, 4.4 |
+| With the next batch, or after 0.4 ms | 4.90, 4.93 | 20, 11.7 | 4.2, 3.9 |
+| With the next batch, which waits up to 0.6 ms for them | 5.56, 5.62 | 20, 13.4 | 3.1, 3.4 |
+
+On the quiet host the best gains a quarter of a millisecond, for 40% more work in the log. So the cost is the round itself, and none of these was kept. The patch is in `experiments/verdict-timing`.
+
+We also asked whether owing reopens [the rejected option](verdicts-are-stored-first.md) of telling at once, and judging inherited steps with no budget. Such a step would no longer stop `watch`. But it might never be settled, which breaks the new promise.
+What is left is to judge before the commit, and log both in one round. Replicas would then have to take steps back at each failover.

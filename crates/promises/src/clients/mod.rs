@@ -9,6 +9,7 @@ mod readers;
 mod streams;
 mod timed;
 
+use crate::check::as_settled;
 use crate::incident::UnderWay;
 use crate::record::{Event, Id, Mode, RELEASED, Record, Request, Way};
 use crate::wants::WANTS;
@@ -229,7 +230,9 @@ impl Stage {
         let trouble = loop {
             {
                 let record = self.notes.record.lock();
-                lacking.retain(|(_, is_met)| !is_met(&record));
+                // On a starved machine nearly every verdict is owed first.
+                let settled = as_settled(&record);
+                lacking.retain(|(_, is_met)| !is_met(&settled));
                 if start.elapsed() > PATIENCE
                     && let Some(id) = record.first_unanswered().filter(|&id| id < sent)
                 {

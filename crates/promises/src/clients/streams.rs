@@ -126,7 +126,7 @@ impl Actor<'_> {
             Event::Answered(id, index, verdict)
                 if matches!(record.request(*id).way, Way::Changes { .. })
                     && verdict.position.is_some()
-                    && verdict.is_final()
+                    && (verdict.is_final() || verdict.is_owed())
                     && !verdict.leaves_gap() =>
             {
                 let mut change = read(*id, *index)?;
