@@ -288,6 +288,10 @@ fn a_change_that_a_later_leader_overwrites_is_listed_with_a_waiver_for_what_it_e
             fs::rename(&folder, folder.with_extension("new")).unwrap();
         }
         LOGS.iter().for_each(|name| cluster.restart(name));
+        if !is_stored {
+            // Or the next try would be held behind this `seq`.
+            cluster.submit(&line.to_string()).exits(0);
+        }
         is_stored.then_some((leader, line))
     });
     eventually("the others have gone on", || is_whole(&cluster));
