@@ -85,17 +85,24 @@ def browsing(home: Path, settings: dict[str, Any] | None = None) -> Iterator[Pag
         assert [it for it in problems if it["source"] != "network"] == []
 
 
-def trust_and_hold(home: Path, authority: Path, credential: Path) -> None:
-    """Fills Chromium's store of certificates, by way of the manual's `openssl` command."""
+def trust(home: Path, authority: Path) -> str:
+    """Makes Chromium's store of certificates, and returns its name."""
     if not all(map(shutil.which, ["openssl", "certutil", "pk12util"])):
         pytest.skip("this test needs openssl, certutil and pk12util on the PATH")
-    store, bundle = home / ".pki/nssdb", home / "credential.p12"
-    store.mkdir(parents=True)
+    (home / ".pki/nssdb").mkdir(parents=True)
+    store = f"sql:{home}/.pki/nssdb"
+    subprocess.run(["certutil", "-d", store, "-N", "--empty-password"], check=True)
+    add = ["-A", "-n", "hopcheck", "-t", "C,,", "-i", str(authority)]
+    subprocess.run(["certutil", "-d", store, *add], check=True)
+    return store
+
+
+def trust_and_hold(home: Path, authority: Path, credential: Path) -> None:
+    """Adds a credential too, by way of the manual's `openssl` command."""
+    store, bundle = trust(home, authority), home / "credential.p12"
     commands: list[list[str | Path]] = [
         ["openssl", "pkcs12", "-export", "-in", credential, "-out", bundle, "-passout", "pass:"],
-        ["certutil", "-d", f"sql:{store}", "-N", "--empty-password"],
-        ["certutil", "-d", f"sql:{store}", "-A", "-n", "hopcheck", "-t", "C,,", "-i", authority],
-        ["pk12util", "-d", f"sql:{store}", "-i", bundle, "-W", ""],
+        ["pk12util", "-d", store, "-i", bundle, "-W", ""],
     ]
     for command in commands:
         subprocess.run(command, check=True)

@@ -37,6 +37,8 @@ pub const LINEAGE_HEADER: &str = "hopcheck-lineage";
 pub const REORDER_HEADER: &str = "hopcheck-reorder";
 /// On a request: its connection is to be closed if the gateway is cut off from the log.
 pub const REDIALS_HEADER: &str = "hopcheck-redials";
+/// On an `UNAUTHENTICATED` status: only the token's time is up, so the call may work with a newer one.
+pub const EXPIRED_HEADER: &str = "hopcheck-expired";
 /// The `load_id` of a call to `Load`. The response's headers then come once the leader has heard of it.
 pub const LOAD_HEADER: &str = "hopcheck-load";
 /// The time of a sign-off that waits for the end of the input, for an earlier call's timed changes.

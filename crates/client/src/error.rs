@@ -57,6 +57,10 @@ impl From<Status> for Failure {
             _ if status.metadata().contains_key(hopcheck_api::REORDER_HEADER) => {
                 Failure::Passing(message)
             }
+            // The gateway's monitor gets a newer token, or else finds that there is none.
+            _ if status.metadata().contains_key(hopcheck_api::EXPIRED_HEADER) => {
+                Failure::Passing(message)
+            }
             Code::InvalidArgument
             | Code::NotFound
             | Code::OutOfRange

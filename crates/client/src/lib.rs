@@ -7,6 +7,7 @@
 mod alter;
 mod amend;
 mod bare;
+mod bearer;
 mod clock;
 mod error;
 mod gateways;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 
 pub use alter::MeantLog;
 pub use amend::UndoOptions;
+pub use bearer::TokenSource;
 pub use clock::{ClockOffset, ClusterClock};
 pub use error::Error;
 pub use gateways::Stub;

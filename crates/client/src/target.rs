@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopcheck_api::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES};
-use hopcheck_net::{Credential, Identity, SERVER_NAME, StandingCheck};
+use hopcheck_net::{Credential, Identity, SERVER_NAME, StandingCheck, client_config_trusting};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
@@ -16,10 +16,13 @@ use tokio::net::TcpStream;
 use tokio::task::spawn_blocking;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::ClientConfig;
 use tokio_util::either::Either;
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::Error;
+use crate::bearer::{Bearer, TokenSource};
 use crate::lease::{Leased, Leases};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -53,6 +56,7 @@ impl Target {
                 address: bare.into(),
                 endpoint,
                 tls: None,
+                token: None,
                 peer: Arc::default(),
                 leases: Arc::default(),
             })
@@ -62,14 +66,27 @@ impl Target {
     }
 
     /// Uses TLS, with a credential file made by `hopcheck certs`.
-    pub fn with_credential(mut self, path: &Path) -> Result<Self, Error> {
-        let mut config = Arc::unwrap_or_clone(Credential::load(path)?.client_config());
+    pub fn with_credential(self, path: &Path) -> Result<Self, Error> {
+        Ok(self.with_tls(Arc::unwrap_or_clone(Credential::load(path)?.client_config()), None))
+    }
+
+    /// Uses TLS with no certificate, and trusts the cluster's `authority`, which is in PEM.
+    pub fn with_token(self, authority: &str, token: Option<TokenSource>) -> Result<Self, Error> {
+        Ok(self.with_tls(client_config_trusting(authority)?, token))
+    }
+
+    /// Each as `host:port`.
+    pub fn addresses(&self) -> Vec<String> {
+        self.dialers.iter().map(|it| it.address.to_string()).collect()
+    }
+
+    fn with_tls(mut self, mut config: ClientConfig, token: Option<TokenSource>) -> Self {
         config.alpn_protocols = vec![b"h2".into()];
         let connector = TlsConnector::from(Arc::new(config));
         for dialer in &mut self.dialers {
-            dialer.tls = Some(connector.clone());
+            (dialer.tls, dialer.token) = (Some(connector.clone()), token.clone());
         }
-        Ok(self)
+        self
     }
 }
 
@@ -80,9 +97,11 @@ pub(crate) struct Dialer {
     pub peer: Arc<Mutex<Option<SocketAddr>>>,
     endpoint: Endpoint,
     tls: Option<TlsConnector>,
+    pub token: Option<TokenSource>,
     leases: Arc<Leases>,
 }
 
+pub(crate) type Connection = InterceptedService<Channel, Bearer>;
 pub(crate) type Socket = Either<Box<Leased<TlsStream<TcpStream>>>, TcpStream>;
 
 impl Dialer {
@@ -136,14 +155,16 @@ impl Dialer {
         Ok(())
     }
 
-    pub async fn dial(&self) -> Result<Channel, tonic::Status> {
+    pub async fn dial(&self) -> Result<Connection, tonic::Status> {
+        let bearer = Bearer::of(self.token.clone()).await?;
         let dialer = self.clone();
         let connector = tower::service_fn(move |_| {
             let dialer = dialer.clone();
             async move { dialer.open().await.map(TokioIo::new) }
         });
         let channel = self.endpoint.connect_with_connector(connector).await;
-        channel.map_err(|error| tonic::Status::from_error(error.into()))
+        let channel = channel.map_err(|error| tonic::Status::from_error(error.into()))?;
+        Ok(InterceptedService::new(channel, bearer))
     }
 }
 

@@ -22,7 +22,7 @@ impl Given {
         // An edit has its own entries there too.
         let (mut rest, mut waived) = (step.expect.clone(), Vec::new());
         let waivers = hopcheck_cluster::waivers_in(&ledger.head());
-        for waiver in waivers.into_iter().filter(|it| !it.is_for_unmodelled) {
+        for waiver in waivers.into_iter().filter(|it| it.is_for_findings()) {
             let at = rest.iter().rposition(|it| *it == waiver.expect);
             let Some(at) = at.filter(|_| waiver.after < *position) else { continue };
             match ledger.position_at(waiver.expires_us + LOGGING_US) {

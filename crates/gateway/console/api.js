@@ -10,6 +10,14 @@ const exactly = (_, value, { source } = {}) =>
 /** A failure that may pass. */
 export class NoAnswer extends Error {}
 
+let signingIn;
+
+/** Leaves the page, and so never returns. The issuer sends the browser back to the same view. */
+function signIn() {
+  const leave = () => location.replace(`sign-in?${new URLSearchParams({ show: location.hash.slice(1) })}`);
+  return (signingIn ??= new Promise(leave));
+}
+
 /** The lines of an answer. */
 export async function get(path, query = {}, patienceMs = 60_000) {
   const given = Object.entries(query).filter(([, value]) => (value ?? "") !== "");
@@ -19,6 +27,7 @@ export async function get(path, query = {}, patienceMs = 60_000) {
   };
   const response = await fetch(`v1/${path}?${new URLSearchParams(given)}`, { signal }).catch(lose);
   const text = await response.text().catch(lose);
+  if (response.status === 401 && response.headers.has("www-authenticate")) await signIn();
   if (!response.ok) {
     // A load balancer answers in its own words.
     const isOurs = response.headers.get("content-type")?.includes("json");

@@ -131,6 +131,22 @@ impl Peer {
         self.caller.may_record(switch, &Default::default()).map_err(Status::permission_denied)
     }
 
+    pub fn must_be_on_call(&self, deed: &str) -> Result<(), Status> {
+        let problem = || format!("only an administrator or someone on call may {deed}");
+        let is_allowed = self.caller.access.is_on_call();
+        is_allowed.then_some(()).ok_or_else(|| Status::permission_denied(problem()))
+    }
+
+    /// What has no end is for an administrator to say.
+    pub fn must_trust(&self, request: &TrustRequest) -> Result<(), Status> {
+        match request.term {
+            Some(trust_request::Term::Retire(_) | trust_request::Term::Agentless(_)) => {
+                self.must_be_admin("retire a switch or say that it needs no agent")
+            }
+            _ => self.must_be_on_call("vouch for a switch"),
+        }
+    }
+
     pub fn must_be_admin(&self, deed: &str) -> Result<(), Status> {
         let problem = || format!("only an administrator's credential may {deed}");
         self.caller
@@ -320,14 +336,14 @@ impl Hopcheck for Service {
 
     async fn waivers(&self, request: Request<WaiversRequest>) -> Answer<JsonLines> {
         if request.get_ref().grant.is_some() || !request.get_ref().withdraw.is_empty() {
-            peer(&request).must_be_admin("grant or withdraw a waiver")?;
+            peer(&request).must_be_on_call("grant or withdraw a waiver")?;
         }
         lines(self.0.questions.of(&peer(&request)).waivers(request.into_inner()).await)
     }
 
     async fn trust(&self, request: Request<hopcheck_api::TrustRequest>) -> Answer<JsonLines> {
         let peer = peer(&request);
-        peer.must_be_admin("retire a switch or vouch for it")?;
+        peer.must_trust(request.get_ref())?;
         lines(self.0.questions.of(&peer).trust(request.into_inner()).await)
     }
 

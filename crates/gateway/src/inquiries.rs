@@ -93,9 +93,17 @@ impl Questions {
     pub async fn waivers(&self, request: api::WaiversRequest) -> Lines {
         check_size(&request)?;
         let attempt = self.attempt(request.grant.as_ref().map_or(0, |it| it.attempt)).await?;
-        let grant = request.grant.map(|api::Grant { expect, reason, seconds, .. }| {
-            WaiverOrder::Grant { attempt, expect, reason, seconds, sender: self.sender() }
-        });
+        let grant =
+            request.grant.map(|api::Grant { expect, switches, reason, seconds, .. }| {
+                WaiverOrder::Grant {
+                    attempt,
+                    expect,
+                    switches,
+                    reason,
+                    seconds,
+                    sender: self.sender(),
+                }
+            });
         let withdrawal = name(request.withdraw).map(|id| WaiverOrder::Withdraw(id, self.sender()));
         match grant.or(withdrawal) {
             None if request.expected => self.inquire(Inquiry::Excuses).await,

@@ -34,6 +34,10 @@ impl Monitored for Gateway {
         readings.gauge("gateway_spare_connections", "How many more switches can connect", spare);
         let help = "Input that waits for its call to have room";
         readings.gauge("gateway_backlog_bytes", help, self.connections.pools.backlog_bytes());
+        if let Some(verifier) = &self.verifier {
+            let help = "Whether the last try to get the sign-on issuer's keys worked";
+            readings.gauge("gateway_issuer_up", help, verifier.reaches_issuer());
+        }
         measure_traffic(&self.stats(), readings);
         if let Ok(Ok(status)) = tokio::time::timeout(STATUS_TIMEOUT, self.questions.status()).await
         {

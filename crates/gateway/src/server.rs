@@ -8,14 +8,14 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::response::Response;
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use hopcheck_api::bare::PREFACE;
 use hopcheck_api::hopcheck_server::HopcheckServer;
 use hopcheck_api::{
     CONNECTION_WINDOW_BYTES, LINEAGE_HEADER, MAX_MESSAGE_BYTES, REDIALS_HEADER, STREAM_WINDOW_BYTES,
 };
 use hopcheck_monitor::{Door, HostNames, authenticate};
-use hopcheck_net::{Caller, FIRST_BYTE_OF_TLS, Node, Transport};
+use hopcheck_net::{Caller, FIRST_BYTE_OF_TLS, Node, Revocations, Transport};
 use hyper::body::Incoming;
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Request, Version};
@@ -26,6 +26,7 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
+use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use tower::{BoxError, ServiceExt};
@@ -35,7 +36,7 @@ use crate::inflow::{MeteredBody, Pools, Upload};
 use crate::oversize::{self, Submissions};
 use crate::presence::Presence;
 use crate::worker::Worker;
-use crate::{Gateway, bare, grpc, http, long_errors, standing};
+use crate::{Gateway, bare, bearer, grpc, http, long_errors, standing};
 
 const KEEPALIVE: Duration = Duration::from_secs(30);
 /// hyper's own limit on the wait for a request begins only after this.
@@ -94,6 +95,7 @@ impl Connections {
 struct Server {
     gateway: Arc<Gateway>,
     door: Door,
+    revocations: Revocations,
     grpc: HopcheckServer<grpc::Service>,
     http: axum::Router,
     protocols: Builder<TokioExecutor>,
@@ -169,7 +171,8 @@ impl Server {
         let grpc = HopcheckServer::new(grpc::Service(gateway.clone()))
             .max_decoding_message_size(MAX_MESSAGE_BYTES);
         let http = http::routes(gateway, HostNames::new(&node.address, transport.credential()));
-        Self { gateway: gateway.clone(), door: Door::new(transport), grpc, http, protocols }
+        let (door, revocations) = (Door::new(transport), transport.revocations().clone());
+        Self { gateway: gateway.clone(), door, revocations, grpc, http, protocols }
     }
 
     async fn serve(
@@ -182,8 +185,11 @@ impl Server {
         let (stream, caller) = self.door.admit(TcpStream::from_std(socket)?).await?;
         // One that has lapsed already stays connected, to be told so at each request.
         let valid = caller.clone().filter(|it| it.check().is_ok());
+        let is_tls = matches!(stream, Either::Right(_));
+        let may_sign_in = is_tls && caller.is_none() && self.gateway.verifier.is_some();
         // A task of its own, so that watching the credential costs nothing for each message.
-        let talk = tokio::spawn(self.clone().talk(stream, caller, worker.clone(), log));
+        let talk =
+            tokio::spawn(self.clone().talk(stream, (caller, may_sign_in), worker.clone(), log));
         let talk = AbortOnDropHandle::new(talk);
         let Some(valid) = valid else { return talk.await? };
         tokio::select! {
@@ -195,19 +201,19 @@ impl Server {
     async fn talk(
         self: Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        caller: Option<Arc<Caller>>,
+        (caller, may_sign_in): (Option<Arc<Caller>>, bool),
         worker: Arc<Worker>,
         log: BoundLog,
     ) -> Result<(), BoxError> {
         let mut stream = BufReader::with_capacity(1, stream);
         let first = timeout(FIRST_BYTE_WAIT, stream.fill_buf()).await??.first().copied();
         // Even for a caller that has lapsed, which goes no further without it and must be told why.
-        if first == Some(FIRST_BYTE_OF_TLS) && caller.as_ref().is_some_and(|it| it.name().is_some())
-        {
-            return Ok(Box::pin(standing::serve(stream, &self.gateway)).await?);
+        let has_a_name = caller.as_ref().is_some_and(|it| it.name().is_some());
+        if first == Some(FIRST_BYTE_OF_TLS) && (has_a_name || may_sign_in) {
+            return Ok(Box::pin(standing::serve(stream, &self.gateway, !has_a_name)).await?);
         }
         if first != Some(PREFACE[0]) {
-            return Box::pin(self.serve_http(stream, caller, &worker, log)).await;
+            return Box::pin(self.serve_http(stream, (caller, may_sign_in), &worker, log)).await;
         }
         let caller = authenticate(caller.as_ref())?.clone();
         let upload = self.gateway.connections.pools.upload();
@@ -224,7 +230,7 @@ impl Server {
     async fn serve_http(
         self: &Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-        caller: Option<Arc<Caller>>,
+        (caller, may_sign_in): (Option<Arc<Caller>>, bool),
         worker: &Arc<Worker>,
         log: BoundLog,
     ) -> Result<(), BoxError> {
@@ -238,16 +244,16 @@ impl Server {
                 redials.notify_one();
             }
             let (body, upload) = inflow.meter(body);
-            let peer =
-                caller.clone().map(|caller| Peer::new(caller, worker.clone(), upload, log.clone()));
             let meant_log = parts.headers.get(LINEAGE_HEADER).cloned();
-            let (peer, log) = (peer.map(|it| Peer { meant_log, ..it }), log.clone());
-            self.clone().route(Request::from_parts(parts, body), peer).map_ok(
+            let (worker, own, log) = (worker.clone(), log.clone(), log.clone());
+            let peer = move |caller| Peer { meant_log, ..Peer::new(caller, worker, upload, own) };
+            let request = Request::from_parts(parts, body);
+            self.clone().admit(request, (caller.clone(), may_sign_in), peer).map(
                 move |mut response| {
                     if let Some(name) = log.offer() {
                         response.headers_mut().insert(LINEAGE_HEADER, name);
                     }
-                    response
+                    Ok::<_, Infallible>(response)
                 },
             )
         };
@@ -269,15 +275,40 @@ impl Server {
         connection.await
     }
 
-    async fn route(
+    /// A connection's certificate speaks for all its requests. Without one, each may have a token.
+    async fn admit(
         self: Arc<Self>,
         mut request: Request<MeteredBody<Incoming>>,
-        peer: Option<Peer>,
-    ) -> Result<Response, Infallible> {
+        (caller, may_sign_in): (Option<Arc<Caller>>, bool),
+        peer: impl FnOnce(Arc<Caller>) -> Peer,
+    ) -> Response {
         let kind = request.headers().get(CONTENT_TYPE);
         // Browsers speak no HTTP/2 without TLS, so no web page can get past `http`'s guard this way.
         let is_grpc = request.version() == Version::HTTP_2
             && kind.is_some_and(|it| it.as_bytes().starts_with(b"application/grpc"));
+        let route = |request, peer| self.route(request, peer, is_grpc).map(|Ok(it)| it);
+        let Some(verifier) = self.gateway.verifier.as_ref().filter(|_| may_sign_in) else {
+            return route(request, caller.map(peer)).await;
+        };
+        match bearer::identify((verifier, &self.revocations), request.headers(), is_grpc).await {
+            Ok(caller) => {
+                let answer = route(request, Some(peer(caller.clone())));
+                Box::pin(bearer::until_lapsed(caller, is_grpc, answer)).await
+            }
+            Err(turned_away) if is_grpc => turned_away.status().into_http(),
+            Err(turned_away) => {
+                request.extensions_mut().insert(turned_away);
+                route(request, None).await
+            }
+        }
+    }
+
+    async fn route(
+        &self,
+        mut request: Request<MeteredBody<Incoming>>,
+        peer: Option<Peer>,
+        is_grpc: bool,
+    ) -> Result<Response, Infallible> {
         if is_grpc && let Err(why) = authenticate(peer.as_ref().map(|it| &it.caller)) {
             return Ok(Status::unauthenticated(why).into_http());
         }

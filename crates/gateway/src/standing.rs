@@ -24,14 +24,18 @@ pub(crate) struct StandingLinks {
     directory: Directory,
     idle: Mutex<Vec<Exchange>>,
     turns: Semaphore,
+    /// A person asks before showing a token, so anyone may. They leave the other turns to certificates.
+    strangers_turns: Semaphore,
 }
 
 impl StandingLinks {
     pub fn new(directory: Directory) -> Self {
-        Self { directory, idle: Mutex::default(), turns: Semaphore::new(MOST_LINKS) }
+        let (turns, strangers_turns) = (Semaphore::new(MOST_LINKS), Semaphore::new(MOST_LINKS / 4));
+        Self { directory, idle: Mutex::default(), turns, strangers_turns }
     }
 
-    async fn ask(&self, hello: &Vec<u8>) -> Vec<u8> {
+    async fn ask(&self, hello: &Vec<u8>, is_stranger: bool) -> Vec<u8> {
+        let _own = if is_stranger { Some(self.strangers_turns.acquire().await) } else { None };
         let _turn = self.turns.acquire().await;
         loop {
             let idle = self.idle.lock().pop();
@@ -56,15 +60,17 @@ impl StandingLinks {
 pub(crate) async fn serve(
     mut socket: impl AsyncRead + AsyncWrite + Unpin,
     gateway: &Gateway,
+    is_stranger: bool,
 ) -> io::Result<()> {
     loop {
-        timeout(GIVE_UP, answer(&mut socket, gateway)).await??;
+        timeout(GIVE_UP, answer(&mut socket, gateway, is_stranger)).await??;
     }
 }
 
 async fn answer(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     gateway: &Gateway,
+    is_stranger: bool,
 ) -> io::Result<()> {
     let mut hello = vec![0; 5];
     socket.read_exact(&mut hello).await?;
@@ -80,7 +86,7 @@ async fn answer(
         }
     };
     let answer = tokio::select! {
-        answer = gateway.standing.ask(&hello) => answer,
+        answer = gateway.standing.ask(&hello, is_stranger) => answer,
         () = outage => gateway.why_leaderless().into_bytes(),
     };
     socket.write_all(&[&(answer.len() as u32).to_be_bytes()[..], &answer].concat()).await?;

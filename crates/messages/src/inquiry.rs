@@ -89,8 +89,15 @@ pub struct Destination {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WaiverOrder {
-    /// `expect` is one entry of a change's `expect`.
-    Grant { attempt: u64, expect: String, reason: String, seconds: u64, sender: Option<Name> },
+    /// `expect` is one entry of a change's `expect`. A maintenance window has `switches` instead.
+    Grant {
+        attempt: u64,
+        expect: String,
+        switches: Vec<String>,
+        reason: String,
+        seconds: u64,
+        sender: Option<Name>,
+    },
     /// The waiver's id, and the sender.
     Withdraw(Name, Option<Name>),
 }

@@ -13,8 +13,8 @@ use tokio_util::either::Either;
 /// Long, since thousands of switches may be shaking hands at once.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 
-const NEEDS_CREDENTIAL: &str =
-    "this cluster needs TLS and a credential; pass --credential FILE, made by `hopcheck certs`";
+const NEEDS_CREDENTIAL: &str = "this cluster needs TLS and a credential; pass --credential FILE, made by `hopcheck certs`, \
+     or run `hopcheck login` if it has sign-on";
 
 /// The caller, if it has a credential that still holds, or else what to tell it.
 pub fn authenticate(caller: Option<&Arc<Caller>>) -> Result<&Arc<Caller>, String> {

@@ -25,6 +25,8 @@ pub enum Lapse {
     Expired(Name),
     #[error("the credential `{0}` has been revoked")]
     Revoked(Name),
+    #[error("the token has expired; sign in again")]
+    TokenExpired,
 }
 
 #[derive(Debug)]
@@ -38,6 +40,8 @@ struct Holder {
     name: Name,
     issued_s: u64,
     expires_s: u64,
+    /// It showed a token, and not a certificate.
+    is_person: bool,
     /// By the last list that `revoked` has seen. Until that grows, a check takes no lock.
     was_revoked: bool,
     revoked: watch::Receiver<Revoked>,
@@ -53,14 +57,15 @@ impl From<Access> for Caller {
 
 impl Caller {
     pub(crate) fn holding(
-        identity: Identity,
+        (identity, is_person): (Identity, bool),
         mut revoked: watch::Receiver<Revoked>,
         is_complete: watch::Receiver<bool>,
     ) -> Self {
         let Identity { name, access, issued_s, expires_s, .. } = identity;
         let name = Name::from(name);
         let was_revoked = revoked.borrow_and_update().get(&name) >= Some(&issued_s);
-        let holder = Holder { name, issued_s, expires_s, was_revoked, revoked, is_complete };
+        let holder =
+            Holder { name, issued_s, expires_s, is_person, was_revoked, revoked, is_complete };
         Self { access, holder: Some(holder) }
     }
 
@@ -69,7 +74,11 @@ impl Caller {
         self.holder.as_ref().is_none_or(|holder| *holder.is_complete.borrow())
     }
 
-    /// The name in its certificate.
+    pub fn is_person(&self) -> bool {
+        self.holder.as_ref().is_some_and(|holder| holder.is_person)
+    }
+
+    /// The name in its certificate or token.
     pub fn name(&self) -> Option<Name> {
         self.holder.as_ref().map(|holder| holder.name.clone())
     }
@@ -114,6 +123,7 @@ impl Caller {
 
     pub fn check(&self) -> Result<(), Lapse> {
         match &self.holder {
+            Some(it) if it.is_person && unix_s() > it.expires_s => Err(Lapse::TokenExpired),
             Some(it) if unix_s() > it.expires_s => Err(Lapse::Expired(it.name.clone())),
             _ => self.check_revocation(),
         }

@@ -7,7 +7,7 @@ use std::{fmt, fs, io};
 
 use serde::{Deserialize, Serialize};
 
-use crate::NamedLog;
+use crate::{NamedLog, SignOnSettings};
 
 /// A cluster's nodes and settings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub struct Config {
     /// `host:port` of a load balancer in front of the gateways.
     #[serde(default)]
     pub service: Option<String>,
+    /// Lets people in by their tokens. It needs `tls`.
+    #[serde(default)]
+    pub sign_on: Option<SignOnSettings>,
     #[serde(default)]
     pub time: TimeSettings,
     #[serde(default)]
@@ -194,6 +197,7 @@ impl Config {
             held_changes: default_held_changes(),
             tls: None,
             service: None,
+            sign_on: None,
             time: TimeSettings::default(),
             retention: Retention::default(),
             log: LogSettings::default(),
@@ -209,7 +213,8 @@ impl Config {
         let mut config = Self::parse(&text).map_err(invalid)?;
         let folder = path.parent().unwrap_or(Path::new(""));
         let data_dirs = config.nodes.iter_mut().filter_map(|node| node.data_dir.as_mut());
-        for path in data_dirs.chain(&mut config.tls).chain([&mut config.network]) {
+        let authority = config.sign_on.iter_mut().flat_map(|it| &mut it.issuer_authority);
+        for path in data_dirs.chain(authority).chain(&mut config.tls).chain([&mut config.network]) {
             *path = folder.join(&*path);
         }
         Ok(config)
@@ -252,6 +257,14 @@ impl Config {
         check_name("`cluster`", &self.cluster)?;
         if self.service.as_deref().is_some_and(|it| !is_host_and_port(it) || it.contains('/')) {
             return Err("`service` must be written as host:port".into());
+        }
+        if let Some(sign_on) = &self.sign_on {
+            sign_on.check()?;
+            if self.tls.is_none() {
+                return Err(
+                    "`[sign_on]` needs TLS; add `tls = \"tls\"`, and run `hopcheck certs`".into()
+                );
+            }
         }
         if self.replicas == 0 {
             return Err("`replicas` must be 1 or more".into());

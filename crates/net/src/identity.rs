@@ -18,7 +18,7 @@ pub struct Identity {
     pub expires_s: u64,
 }
 
-/// What the holder of a credential may do. Every level but the last may read everything.
+/// What the holder of a credential may do. Every level but `OwnRulesOnly` may read everything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Access {
@@ -34,6 +34,8 @@ pub enum Access {
     ExpectAnything(Vec<String>),
     /// As the level inside, but it reads only the rules of the switches that it may change.
     OwnRulesOnly(Box<Access>),
+    /// As the level inside, and it may also waive, vouch and open maintenance windows.
+    OnCall(Box<Access>),
 }
 
 impl Access {
@@ -45,7 +47,7 @@ impl Access {
                 names.iter().any(|name| hopcheck_model::fits_pattern(name, switch))
             }
             Access::Admin => true,
-            Access::OwnRulesOnly(inner) => inner.may_change(switch),
+            Access::OwnRulesOnly(inner) | Access::OnCall(inner) => inner.may_change(switch),
         }
     }
 
@@ -58,9 +60,14 @@ impl Access {
     /// `expect`, which passes the gate and silences the page whatever the change does.
     pub fn may_expect_anything(&self) -> bool {
         match self {
-            Access::OwnRulesOnly(inner) => inner.may_expect_anything(),
+            Access::OwnRulesOnly(inner) | Access::OnCall(inner) => inner.may_expect_anything(),
             _ => matches!(self, Access::Admin | Access::ExpectAnything(_)),
         }
+    }
+
+    /// Whether the holder may waive, vouch and open maintenance windows.
+    pub fn is_on_call(&self) -> bool {
+        matches!(self, Access::Admin | Access::OnCall(_))
     }
 
     /// Whether the holder may load the base, edit the network, set intents and the like.

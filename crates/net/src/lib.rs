@@ -13,6 +13,7 @@ mod link;
 mod named_log;
 mod release;
 mod revocations;
+mod sign_on;
 pub mod simulation;
 mod socket;
 mod standing;
@@ -36,6 +37,7 @@ pub use link::{
 pub use named_log::{HistoryId, NamedLog};
 pub use release::{Format, Release, Releases};
 pub use revocations::{REVOKE_SERVICE, Revocations, Revoked};
+pub use sign_on::{Roles, SignOnSettings, is_private_url};
 pub use standing::{FIRST_BYTE_OF_TLS, STANDING_SERVICE, StandingCheck};
-pub use tls::{Credential, SERVER_NAME, TlsError};
+pub use tls::{Credential, SERVER_NAME, TlsError, client_config_trusting};
 pub use transport::{LINEAGE_SERVICE, LOG_SERVICE, Listener, Transport};

@@ -82,7 +82,13 @@ impl Revocations {
 
     /// The holder of a certificate that the cluster's authority has signed. It may have lapsed.
     pub fn caller(&self, identity: Identity) -> Caller {
-        Caller::holding(identity, self.subscribe(), self.is_complete.subscribe())
+        Caller::holding((identity, false), self.subscribe(), self.is_complete.subscribe())
+    }
+
+    /// The holder of a token that the issuer has signed.
+    pub fn person(&self, name: String, access: crate::Access, expires_s: u64) -> Caller {
+        let identity = Identity { cluster: String::new(), name, access, issued_s: 0, expires_s };
+        Caller::holding((identity, true), self.subscribe(), self.is_complete.subscribe())
     }
 
     /// Adds those that [`Self::save`] has left in `folder`, if any.

@@ -29,6 +29,8 @@ pub enum TlsError {
     File { path: PathBuf, problem: String },
     #[error("the certificate names no hopcheck identity; make one with `hopcheck certs`")]
     NoIdentity,
+    #[error("the authority's file has no certificate; name the cluster's authority.crt")]
+    NoAuthority,
     #[error("can't make a certificate: {0}")]
     Issue(#[from] rcgen::Error),
     #[error("TLS: {0}")]
@@ -71,8 +73,7 @@ impl Credential {
         let [own, authority] = <[_; 2]>::try_from(certificates).map_err(|_| incomplete())?;
         let identity = Identity::from_certificate(&own).map_err(|e| TlsError::file(path, e))?;
 
-        #[expect(deprecated, reason = "the other provider needs a C toolchain with more parts")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = provider();
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
         let roots = Arc::new(roots);
@@ -128,6 +129,25 @@ impl Credential {
     pub(crate) fn server_config_anonymous(&self) -> &ServerConfig {
         &self.anonymous_server
     }
+}
+
+#[expect(deprecated, reason = "the other provider needs a C toolchain with more parts")]
+fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+/// For a client with no certificate. `authority` is the cluster's, in PEM.
+pub fn client_config_trusting(authority: &str) -> Result<ClientConfig, TlsError> {
+    let mut roots = RootCertStore::empty();
+    let certificates = CertificateDer::pem_slice_iter(authority.as_bytes()).filter_map(Result::ok);
+    if roots.add_parsable_certificates(certificates).0 == 0 {
+        return Err(TlsError::NoAuthority);
+    }
+    let builder = ClientConfig::builder_with_provider(provider());
+    Ok(builder
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth())
 }
 
 /// Leaves expiry to [`Caller`](crate::Caller), which has to check it anyway. The client can then be

@@ -2,9 +2,10 @@
 //! follows from the log alone, whoever judges it and whenever.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use hopcheck_ledger::{Entry, Head};
-use hopcheck_model::{Expect, Footprint, Name, Outline, Step, Targets, Waiver};
+use hopcheck_model::{Expect, Footprint, Name, Outline, Purpose, Step, Targets, Waiver};
 
 use super::Leader;
 
@@ -30,7 +31,7 @@ pub fn waivers_in(head: &Head) -> Vec<Waiver> {
             expires_us,
             granted_by,
             withdrawn_by,
-            is_for_unmodelled,
+            purpose: if is_for_unmodelled { Purpose::Unmodelled } else { Purpose::Findings },
             has_ended,
         }
     };
@@ -120,6 +121,11 @@ impl Waivers {
     /// Call this after every alteration.
     fn entry(&mut self) -> Entry {
         self.until_us = last_expiry_us(&self.all);
+        for waiver in self.all.iter_mut().filter(|it| it.has_ended) {
+            if let Purpose::Maintenance(window) = &mut waiver.purpose {
+                Arc::make_mut(window).subnets = Vec::new();
+            }
+        }
         Entry::value(BLOB, FORMAT_VERSION, &self.all)
     }
 }
@@ -134,7 +140,7 @@ impl Leader {
     pub fn grant_waiver(
         &mut self,
         id: Name,
-        (expect, is_for_unmodelled): (Expect, bool),
+        (expect, purpose): (Expect, Purpose),
         reason: String,
         length_us: u64,
         sender: Option<Name>,
@@ -148,7 +154,7 @@ impl Leader {
             expires_us: self.now_us + length_us,
             granted_by: sender,
             withdrawn_by: None,
-            is_for_unmodelled,
+            purpose,
             has_ended: false,
         })?;
         self.log(&entry);
@@ -203,8 +209,23 @@ mod tests {
         let waiver = of_format_3(2_000_010, None);
         assert_eq!((&waiver.expect, waiver.after), (&expect(), Position(7)));
         assert_eq!(waiver.expires_us, 2_000_010);
-        assert!(waiver.is_for_unmodelled && waiver.is_in_force(2_000_009));
+        assert!(waiver.purpose == Purpose::Unmodelled && waiver.is_in_force(2_000_009));
         assert_eq!(waiver.granted_by.as_deref(), Some("ann"));
+    }
+
+    #[test]
+    fn a_purpose_is_read_from_the_flag_of_earlier_releases() {
+        for (flag, purpose) in [(false, Purpose::Findings), (true, Purpose::Unmodelled)] {
+            let first = ("w", expect(), "work", Position(7), 10u64, 20u64);
+            let old = vec![(first, Some("ann"), None::<&str>, flag, true)];
+            let Entry::Blob { name, value: Some(bytes) } = Entry::value(BLOB, 4, &old) else {
+                panic!()
+            };
+            let mut head = Head::default();
+            head.blobs.insert(name, bytes);
+            let [waiver] = waivers_in(&head).try_into().unwrap();
+            assert_eq!((waiver.purpose, waiver.has_ended), (purpose, true));
+        }
     }
 
     #[test]

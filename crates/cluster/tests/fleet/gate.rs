@@ -292,7 +292,13 @@ fn a_waiver_that_comes_or_goes_while_a_change_is_judged_counts() {
             for (id, expect) in ["a", "b", "c"].into_iter().zip(anything(&KINDS)) {
                 world
                     .leader
-                    .grant_waiver(id.into(), (expect, false), "a test".into(), u64::MAX / 2, None)
+                    .grant_waiver(
+                        id.into(),
+                        (expect, hopcheck_model::Purpose::Findings),
+                        "a test".into(),
+                        u64::MAX / 2,
+                        None,
+                    )
                     .unwrap();
             }
         };
@@ -338,7 +344,13 @@ fn a_dry_run_counts_a_waiver_only_on_a_cut_that_has_it() {
     for (id, expect) in ["a", "b", "c"].into_iter().zip(anything(&KINDS)) {
         world
             .leader
-            .grant_waiver(id.into(), (expect, false), "a test".into(), u64::MAX / 2, None)
+            .grant_waiver(
+                id.into(),
+                (expect, hopcheck_model::Purpose::Findings),
+                "a test".into(),
+                u64::MAX / 2,
+                None,
+            )
             .unwrap();
     }
     let back = crate::ring::set_route("10.0.2.0/24", "left");

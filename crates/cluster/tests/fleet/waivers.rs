@@ -19,7 +19,16 @@ fn waived() -> World {
     let expect = br#"{"kind": "loop", "match": {"dst": "10.0.0.0/8"}}"#;
     let expect = json::parse_expect(world.leader.network(), expect).unwrap();
     let length_us = LENGTH.as_micros() as u64;
-    world.leader.grant_waiver("w".into(), (expect, false), "work".into(), length_us, None).unwrap();
+    world
+        .leader
+        .grant_waiver(
+            "w".into(),
+            (expect, hopcheck_model::Purpose::Findings),
+            "work".into(),
+            length_us,
+            None,
+        )
+        .unwrap();
     world.ticks(10);
     world
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use hopcheck_model::{Kind, Name, NamedHeader, Position, TrackedFault, Unmodelled};
+use hopcheck_model::{Kind, Name, NamedHeader, Position, Prefix, TrackedFault, Unmodelled};
 use serde::{Deserialize, Serialize};
 
 use crate::pages::Loss;
@@ -39,6 +39,18 @@ pub(crate) struct Alert {
     /// Only a lost log speaks for it, so this log's own alert for its destinations may take its place.
     #[serde(skip)]
     pub is_inherited: bool,
+    #[serde(skip)]
+    pub source: Option<Source>,
+}
+
+/// What a fault's alert is weighed by against the maintenance windows.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Source {
+    /// The one whose change opened it, if that is known for sure.
+    pub switch: Option<Name>,
+    pub vrf: Name,
+    /// Empty unless they are all known.
+    pub destinations: Vec<Prefix>,
 }
 
 /// No two alerts share one, even in logs that a restore has parted. So no post about one, however late, can

@@ -20,7 +20,7 @@ use hopcheck_model::{Moment, Name, Position};
 use serde::{Deserialize, Serialize};
 
 use self::alert::Serial;
-pub(crate) use self::alert::{Alert, SHOWN_ADDRESSES};
+pub(crate) use self::alert::{Alert, SHOWN_ADDRESSES, Source};
 use self::blind::Sightings;
 pub use self::notification::{Listed, Notification, is_alertmanager};
 use self::restore::Resync;
@@ -187,6 +187,9 @@ impl Outbox {
         due.extend(situation.of_unmodelled(own));
         due.extend(self.of_unchecked(situation));
         self.drop_the_backups_rules(&mut due, situation);
+        // One that fires already goes on, since its end would say that it is mended.
+        let fires = |it: &Alert| self.alerts.values().any(|own| own.reason == Some(it.reason()));
+        due.retain(|it| !situation.is_of_maintenance(it) || fires(it));
         self.fire(due, (now_ms, stored));
         let ended = self.alerts.extract_if(.., |_, entry| {
             let Some((since_ms, seen)) = entry.over else { return false };

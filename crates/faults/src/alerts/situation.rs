@@ -1,12 +1,13 @@
 //! What gives an alert a reason to fire.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use hopcheck_cluster::message::BlindSpot;
 use hopcheck_cluster::{Standing, UnmodelledIndex};
-use hopcheck_model::{Match, Network, Position, Waiver};
+use hopcheck_model::{MaintenanceWindow, Match, Network, Position, Waiver};
 
-use super::Alert;
+use super::{Alert, Source};
 use crate::pages::Paging;
 use crate::register::Register;
 
@@ -29,6 +30,8 @@ pub struct Situation<'a> {
     /// Those in force for findings, and the matches of those for unmodelled rules.
     pub waivers: &'a [Waiver],
     pub accepted: &'a [Match],
+    /// Those that are open.
+    pub windows: &'a [Arc<MaintenanceWindow>],
     pub blind_spots: &'a [BlindSpot],
     /// The last position that had been given out when those were listed.
     pub placed: Position,
@@ -58,6 +61,18 @@ impl Situation<'_> {
             Some(Alert::of_unmodelled(switch, &rules, since_ms))
         });
         alerts.collect()
+    }
+
+    /// Whether the alert is only what work on the switches in a window would bring.
+    pub(super) fn is_of_maintenance(&self, alert: &Alert) -> bool {
+        let is_worked_on =
+            |switch: &str| self.windows.iter().any(|it| it.switches.contains(switch));
+        let Some(Source { switch, vrf, destinations }) = &alert.source else {
+            return alert.blind_switch().or(alert.unmodelled_switch()).is_some_and(is_worked_on);
+        };
+        let is_theirs = |&dst| self.windows.iter().any(|it| it.has_subnet(vrf, dst));
+        switch.as_deref().is_some_and(is_worked_on)
+            || !destinations.is_empty() && destinations.iter().all(is_theirs)
     }
 
     /// Why a fault may be missing from the alerts, if one may.

@@ -32,6 +32,7 @@ fn situation<'a>(paging: &'a Paging, register: &'a Register, now_ms: u64) -> Sit
         unswept_ms: None,
         register,
         waivers: &[],
+        windows: &[],
         accepted: &[],
         placed: Position(0),
         blind_spots: &[],

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::following::Destination;
 use super::sample::{Origin, Sample};
 use super::{MOST_KEPT, Pages};
-use crate::alerts::{Alert, SHOWN_ADDRESSES};
+use crate::alerts::{Alert, SHOWN_ADDRESSES, Source};
+use crate::probes::prefix_of;
 use crate::register::{id_of, tracked};
 use crate::replay::Probe;
 use crate::sweep::{Debts, Lookback, union};
@@ -83,7 +84,14 @@ impl Outage {
 
     pub fn alert(&self) -> Alert {
         let alert = Alert::of_fault(&self.tracked(), self.sample.is_mild);
-        self.apart.into_iter().fold(alert, Alert::apart)
+        let Sample { fault, opened, .. } = &self.sample;
+        let listed = self.named().map(|it| prefix_of(it).filter(|_| fault.prefixes.is_none()));
+        let source = Source {
+            switch: opened.switch.clone().filter(|_| !opened.or_before && !opened.unsure),
+            vrf: fault.witness.header.vrf.clone(),
+            destinations: listed.collect::<Option<_>>().unwrap_or_default(),
+        };
+        self.apart.into_iter().fold(Alert { source: Some(source), ..alert }, Alert::apart)
     }
 
     pub fn into_sample(self) -> Sample {

@@ -245,7 +245,7 @@ impl Sweep {
         verdicts.alarms.splice(..0, earlier.alarms);
         verdicts.breaking.splice(..0, earlier.breaking);
         let mut granted = Vec::new();
-        for waiver in waivers_in(head).into_iter().filter(|it| !it.is_for_unmodelled) {
+        for waiver in waivers_in(head).into_iter().filter(|it| it.is_for_findings()) {
             match ledger.position_at(waiver.expires_us.saturating_add(LOGGING_US)) {
                 Ok(through) if through > read => {
                     granted.push(Granted { expect: waiver.expect, after: waiver.after, through })

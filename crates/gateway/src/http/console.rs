@@ -9,9 +9,17 @@ use super::{Answer, Problem};
 #[folder = "console"]
 struct Files;
 
+fn at(path: &str) -> Option<rust_embed::EmbeddedFile> {
+    let name = Some(path.trim_start_matches('/')).filter(|name| !name.is_empty());
+    Files::get(name.unwrap_or("index.html"))
+}
+
+pub(super) fn has(path: &str) -> bool {
+    at(path).is_some()
+}
+
 pub(super) async fn file(uri: Uri) -> Answer {
-    let name = Some(uri.path().trim_start_matches('/')).filter(|name| !name.is_empty());
     let missing = || Problem(StatusCode::NOT_FOUND, "no such path; see /openapi.json".into());
-    let file = Files::get(name.unwrap_or("index.html")).ok_or_else(missing)?;
+    let file = at(uri.path()).ok_or_else(missing)?;
     Ok(([(header::CONTENT_TYPE, file.metadata.mimetype().to_owned())], file.data).into_response())
 }

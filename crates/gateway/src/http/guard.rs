@@ -4,16 +4,27 @@
 //! that names an origin must name ours. The host must be one of our [`HostNames`] too.
 
 use axum::extract::{Request, State};
+use axum::http::uri::Authority;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use hopcheck_monitor::{HostNames, NEEDS_LOCAL_NAME, authenticate};
 
-use super::{Answer, Problem};
+use super::{Answer, Problem, console};
+use crate::bearer::TurnedAway;
 
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
 
-fn vet(names: &HostNames, request: &Request) -> Result<(), Problem> {
-    authenticate(request.extensions().get()).map_err(|it| Problem(StatusCode::UNAUTHORIZED, it))?;
+/// What a person needs before they have a token, beside the console's files. None tells of the network.
+const FOR_SIGNING_IN: [&str; 4] = ["/v1/sign-on", "/sign-in", "/signed-in", "/sign-out"];
+
+/// Its header tells the console to sign in.
+pub(crate) fn unauthorized(turned_away: &TurnedAway) -> Response {
+    let problem = Problem(StatusCode::UNAUTHORIZED, turned_away.why());
+    ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
+}
+
+fn vet(names: &HostNames, request: &Request) -> Result<Authority, Problem> {
     let Some(authority) = names.named_by(request) else {
         return Err(Problem(StatusCode::FORBIDDEN, NEEDS_LOCAL_NAME.into()));
     };
@@ -22,11 +33,25 @@ fn vet(names: &HostNames, request: &Request) -> Result<(), Problem> {
     if !origin.is_none_or(is_ours) {
         return Err(Problem(StatusCode::FORBIDDEN, "other sites' pages may not call this".into()));
     }
-    Ok(())
+    Ok(authority)
 }
 
-pub(super) async fn check(State(names): State<HostNames>, request: Request, next: Next) -> Answer {
-    vet(&names, &request)?;
+pub(super) async fn check(
+    State(names): State<HostNames>,
+    mut request: Request,
+    next: Next,
+) -> Answer {
+    let path = request.uri().path();
+    match request.extensions().get::<TurnedAway>() {
+        Some(_) if FOR_SIGNING_IN.contains(&path) || console::has(path) => {}
+        Some(turned_away) => return Ok(unauthorized(turned_away)),
+        None => {
+            let refused = |why| Problem(StatusCode::UNAUTHORIZED, why);
+            authenticate(request.extensions().get()).map_err(refused)?;
+        }
+    }
+    let host = vet(&names, &request)?;
+    request.extensions_mut().insert(host);
     let mut response = next.run(request).await;
     let headers = response.headers_mut();
     headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY));

@@ -220,7 +220,9 @@ pub(super) async fn waivers(State(gateway): Shared, Query(listed): Query<Listed>
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Waiver {
-    expect: Box<RawValue>,
+    expect: Option<Box<RawValue>>,
+    #[serde(default)]
+    switches: Vec<String>,
     reason: String,
     seconds: u64,
 }
@@ -231,10 +233,11 @@ pub(super) async fn grant(
     Query(Once { attempt }): Query<Once>,
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
-    peer.must_be_admin("grant a waiver")?;
-    let Waiver { expect, reason, seconds } = serde_json::from_slice(&body?)
+    peer.must_be_on_call("grant a waiver")?;
+    let Waiver { expect, switches, reason, seconds } = serde_json::from_slice(&body?)
         .map_err(|error| Status::invalid_argument(error.to_string()))?;
-    let grant = Some(Grant { expect: expect.get().into(), reason, seconds, attempt });
+    let expect = expect.map(|it| it.get().into()).unwrap_or_default();
+    let grant = Some(Grant { expect, switches, reason, seconds, attempt });
     let request = WaiversRequest { grant, ..WaiversRequest::default() };
     Ok(object(gateway.questions.of(&peer).waivers(request).await?.concat()))
 }
@@ -250,7 +253,7 @@ pub(super) async fn withdraw(
     Extension(peer): Extension<Peer>,
     Query(Named { id }): Query<Named>,
 ) -> Answer {
-    peer.must_be_admin("withdraw a waiver")?;
+    peer.must_be_on_call("withdraw a waiver")?;
     if id.is_empty() {
         return Err(Status::invalid_argument("`id` is empty").into());
     }
@@ -276,7 +279,6 @@ pub(super) async fn trust(
     body: Result<Bytes, BytesRejection>,
 ) -> Answer {
     use hopcheck_api::trust_request::Term;
-    peer.must_be_admin("retire a switch or vouch for it")?;
     let Trust { switches, reason, retire, seconds, agentless, withdraw } =
         serde_json::from_slice(&body?)
             .map_err(|error| Status::invalid_argument(error.to_string()))?;
@@ -288,5 +290,6 @@ pub(super) async fn trust(
         _ => None,
     };
     let request = hopcheck_api::TrustRequest { switches, reason, term, attempt };
+    peer.must_trust(&request)?;
     Ok(lines(gateway.questions.of(&peer).trust(request).await?))
 }

@@ -2,11 +2,13 @@
 
 mod changes;
 mod console;
+pub(crate) mod cookies;
 mod guard;
 mod inquiries;
 mod installs;
 mod oversize;
 mod reads;
+mod sign_on;
 
 use std::sync::Arc;
 
@@ -22,6 +24,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tonic::{Code, Status};
 
+pub(crate) use self::guard::unauthorized;
 use crate::Gateway;
 use crate::grpc::FILE_BYTES;
 use crate::inflow::BUSY;
@@ -62,6 +65,11 @@ pub(crate) fn routes(gateway: &Arc<Gateway>, names: HostNames) -> Router {
                 .delete(inquiries::withdraw)
                 .layer(small()),
         )
+        .route("/v1/caller", get(sign_on::caller))
+        .route("/v1/sign-on", get(sign_on::registration))
+        .route("/sign-in", get(sign_on::begin))
+        .route("/signed-in", get(sign_on::finish))
+        .route("/sign-out", post(sign_on::sign_out))
         .route("/openapi.json", get(async || object(include_str!("../../openapi.json").into())))
         .fallback(console::file)
         .layer(DefaultBodyLimit::max(FILE_BYTES))

@@ -371,7 +371,7 @@ async fn conditions(serving: &Background<'_>, pages: &Mutex<Pages>) -> Result<Co
     // Listing the blind switches takes the leader's time.
     let lists = pages.lock().needs_blind_spots();
     let conditions = serving.leadership.call(move |leader| Conditions {
-        waivers: leader.waivers().iter().filter(|it| !it.is_for_unmodelled).cloned().collect(),
+        waivers: leader.waivers().iter().filter(|it| it.is_for_findings()).cloned().collect(),
         after_ms,
         blind: (lists || leader.awaits_resyncs())
             .then(|| (leader.blind_statuses(), leader.last_placed())),

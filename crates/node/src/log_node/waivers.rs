@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use hopcheck_cluster::message::WaiverOrder;
 use hopcheck_cluster::{Leader, Order, Taken};
 use hopcheck_model::json::{self, Json};
-use hopcheck_model::{Expect, Intent, Kind, Name, Network, Waiver};
+use hopcheck_model::{Expect, Intent, Kind, Match, Name, Network, Purpose, Waiver};
 use serde_json::{Value, json};
 
 use super::inquiries::line;
@@ -20,11 +20,18 @@ pub async fn serve(serving: &Serving<'_>, order: Option<WaiverOrder>) -> Result<
     let (network, leadership) = (serving.network()?, serving.leadership);
     let concerned = match order {
         None => None,
-        Some(WaiverOrder::Grant { attempt, expect, reason, seconds, sender }) => {
+        Some(WaiverOrder::Grant { attempt, expect, switches, reason, seconds, sender }) => {
             let setup = serving.node.ledger.head().setup;
             let intents = setup.as_ref().map_or(&[][..], |it| &it.intents);
-            let checked = parse(&network, &expect)
-                .and_then(|it| check(&it.0, intents, &reason, seconds).map(|()| it));
+            let asked = match (expect.is_empty(), switches.is_empty()) {
+                (false, true) => parse(&network, &expect),
+                (true, false) => super::maintenance::window(serving, switches).await?.map(|it| {
+                    let any = Expect { kind: Kind::BlackHole, intent: None, matching: Match::ANY };
+                    (any, Purpose::Maintenance(it.into()))
+                }),
+                _ => Err("give either `expect` or `switches`".into()),
+            };
+            let checked = asked.and_then(|it| check(&it.0, intents, &reason, seconds).map(|()| it));
             let id = Name::from(format!("{:012x}", attempt & 0xffff_ffff_ffff));
             let own = id.clone();
             let grant = move |it: &mut Leader| {
@@ -74,33 +81,42 @@ fn check(expect: &Expect, intents: &[Intent], reason: &str, seconds: u64) -> Res
     Ok(())
 }
 
-/// Also says whether its kind is `unmodelled`, which has a match like a black hole's.
-fn parse(network: &Network, text: &str) -> Result<(Expect, bool), String> {
+/// The kind `unmodelled` has a match like a black hole's.
+fn parse(network: &Network, text: &str) -> Result<(Expect, Purpose), String> {
     let unmodelled = text.parse::<Value>().ok().filter(|it| it["kind"] == UNMODELLED);
     let rewritten = unmodelled.map(|mut it| {
         it["kind"] = json!(Kind::BlackHole);
         it.to_string()
     });
     let expect = json::parse_expect(network, rewritten.as_deref().unwrap_or(text).as_bytes());
-    Ok((expect.map_err(|it| it.to_string())?, rewritten.is_some()))
+    let purpose = if rewritten.is_some() { Purpose::Unmodelled } else { Purpose::Findings };
+    Ok((expect.map_err(|it| it.to_string())?, purpose))
 }
 
 fn describe(waiver: &Waiver, network: &Network, now_us: u64) -> String {
     let time =
         |us| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(us)).to_string();
-    let mut expect = json!(Json(network, &waiver.expect));
-    if waiver.is_for_unmodelled {
-        expect["kind"] = UNMODELLED.into();
-    }
-    line(&json!({
+    let mut shown = json!({
         "id": waiver.id,
         "active": waiver.is_in_force(now_us),
-        "expect": expect,
         "reason": waiver.reason,
         "after_position": waiver.after,
         "granted": time(waiver.granted_us),
         "expires": time(waiver.expires_us),
         "granted_by": waiver.granted_by,
         "withdrawn_by": waiver.withdrawn_by,
-    }))
+    });
+    match &waiver.purpose {
+        Purpose::Maintenance(window) => {
+            shown["switches"] = json!(window.switches);
+            shown["subnets"] = window.subnets.len().into();
+        }
+        purpose => {
+            shown["expect"] = json!(Json(network, &waiver.expect));
+            if *purpose == Purpose::Unmodelled {
+                shown["expect"]["kind"] = UNMODELLED.into();
+            }
+        }
+    }
+    line(&shown)
 }

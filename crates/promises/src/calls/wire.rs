@@ -100,7 +100,8 @@ impl Wire {
             }
             Ask::Grant(expect) => {
                 let expect = expect.to_string();
-                let grant = Some(Grant { expect, reason, seconds: 86_400, attempt });
+                let grant =
+                    Some(Grant { expect, reason, seconds: 86_400, attempt, switches: Vec::new() });
                 done(stub.waivers(WaiversRequest { grant, ..<_>::default() }).await).await
             }
             Ask::Withdraw(withdraw) => {

@@ -107,8 +107,13 @@ impl Actor<'_> {
     async fn grant(&mut self, way: Way, kind: &str, dst: &str) -> Result<String, Error> {
         let (id, mut lines) = self.begin(way, vec![json!({"kind": kind, "match": {"dst": dst}})]);
         let (expect, reason) = (lines.remove(0), "a test".into());
-        let grant =
-            Some(Grant { expect, reason, seconds: 30 * 86_400, attempt: self.rng.random() });
+        let grant = Some(Grant {
+            expect,
+            reason,
+            seconds: 30 * 86_400,
+            attempt: self.rng.random(),
+            switches: Vec::new(),
+        });
         let request = WaiversRequest { grant, ..<_>::default() };
         let reply = self.call_waivers(id, request.clone()).await?;
         self.leave_for_copying(id, Call::Grant(request));

@@ -273,6 +273,7 @@ impl Leader {
         }
         self.outbox.handle_settings(&[URL.into()], now_ms);
         self.outbox.update(&Situation {
+            windows: &[],
             paging: &self.pages.paging(&ledger.head()),
             network: head.setup.as_ref().map(|it| &*it.network),
             unswept_ms: None,

@@ -200,7 +200,7 @@ impl World {
             expires_us: u64::MAX / 2,
             granted_by: None,
             withdrawn_by: None,
-            is_for_unmodelled: false,
+            purpose: hopcheck_model::Purpose::Findings,
             has_ended: false,
         };
         self.waivers.push(waiver.clone());

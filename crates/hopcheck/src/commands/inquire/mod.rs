@@ -23,6 +23,7 @@ pub enum Command {
     Faults(faults::Args),
     Alerts(alerts::Args),
     Waive(waivers::GrantArgs),
+    Maintenance(waivers::WindowArgs),
     Waivers(waivers::ListArgs),
     History(history::Args),
     #[command(subcommand)]
@@ -40,6 +41,7 @@ impl Command {
             Command::Faults(args) => block_on(args.run(printer)),
             Command::Alerts(args) => block_on(args.run(printer)),
             Command::Waive(args) => block_on(args.run(printer)),
+            Command::Maintenance(args) => block_on(args.run(printer)),
             Command::Waivers(args) => block_on(args.run(printer)),
             Command::History(args) => block_on(args.run(printer)),
             Command::Switch(command) => block_on(command.run(printer)),

@@ -1,4 +1,4 @@
-//! `hopcheck waive` and `hopcheck waivers`.
+//! `hopcheck waive`, `hopcheck maintenance` and `hopcheck waivers`.
 
 use crate::commands::remote::Server;
 use crate::output::{Escaped, Printer};
@@ -35,12 +35,47 @@ impl GrantArgs {
             expect["intent"] = intent.into();
         }
         let (expect, seconds) = (expect.to_string(), self.length.as_secs());
-        let grant = Grant { expect, reason: self.reason, seconds, attempt: rand::random() };
+        let grant = Grant {
+            expect,
+            reason: self.reason,
+            seconds,
+            attempt: rand::random(),
+            switches: Vec::new(),
+        };
         call(&self.server, WaiversRequest { grant: Some(grant), ..<_>::default() }, printer).await
     }
 }
 
-/// List the waivers, or withdraw one
+/// Open a maintenance window: for a while, no alert begins for these switches
+///
+/// That goes for their blind spots and unmodelled rules, the faults that their changes open, and the
+/// loss of their own subnets. Verdicts and the gate stay as they are. Whatever still stands when the
+/// window ends pages then. `hopcheck waivers` lists the windows, and ends one early.
+#[derive(clap::Args)]
+pub struct WindowArgs {
+    #[command(flatten)]
+    server: Server,
+    /// `*` matches any text
+    #[arg(value_name = "SWITCH", required = true)]
+    switches: Vec<String>,
+    /// How long it lasts, like 30m or 2days
+    #[arg(long = "for", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    length: Duration,
+    /// Why, for whoever reads the list
+    #[arg(long, default_value = "maintenance")]
+    reason: String,
+}
+
+impl WindowArgs {
+    pub async fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
+        let Self { server, switches, length, reason } = self;
+        let (seconds, attempt) = (length.as_secs(), rand::random());
+        let grant = Grant { switches, reason, seconds, attempt, expect: String::new() };
+        call(&server, WaiversRequest { grant: Some(grant), ..<_>::default() }, printer).await
+    }
+}
+
+/// List the waivers and maintenance windows, or withdraw one
 #[derive(clap::Args)]
 pub struct ListArgs {
     #[command(flatten)]
@@ -102,11 +137,18 @@ async fn call(
         let by = [("granted_by", "granted"), ("withdrawn_by", "withdrawn")].into_iter();
         let by = by.filter(|(field, _)| waiver[field].is_string());
         let by: String = by.map(|(field, deed)| format!("  ({deed} by {})", text(field))).collect();
+        let covered = match waiver["switches"].as_array() {
+            Some(all) => {
+                let names = Vec::from_iter(all.iter().filter_map(Value::as_str));
+                format!("window for {}", Escaped(&names.join(", ")))
+            }
+            None => waiver["expect"].to_string(),
+        };
         let plain = format!(
             "{}  {state} {}  {}  {}{by}",
             text("id"),
             text("expires"),
-            waiver["expect"],
+            covered,
             text("reason")
         );
         printer.either(&waiver, plain)?;

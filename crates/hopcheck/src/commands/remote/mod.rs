@@ -6,6 +6,7 @@ mod amend;
 mod decisions;
 mod installs;
 mod load;
+mod login;
 mod proxy;
 mod read;
 mod replay;
@@ -27,6 +28,11 @@ const QUIET_OUTAGE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Login(login::Args),
+    /// Forget your sign-in to a cluster
+    Logout(login::Cluster),
+    /// Print a fresh token of your sign-in, for curl or another program
+    Token(login::Cluster),
     Load(load::Args),
     Submit(submit::Args),
     Wait(installs::WaitArgs),
@@ -45,6 +51,9 @@ pub enum Command {
 impl Command {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         match self {
+            Command::Login(args) => block_on(args.run(printer)),
+            Command::Logout(cluster) => cluster.log_out(printer),
+            Command::Token(cluster) => cluster.print_token(printer),
             Command::Load(args) => block_on(args.run(printer)),
             Command::Submit(args) => block_on(args.run(printer)),
             Command::Wait(args) => block_on(args.run(printer)),
@@ -68,7 +77,7 @@ pub struct Server {
     /// The cluster's gateways, as host:port with commas between
     #[arg(long, value_name = "ADDRESSES", env = "HOPCHECK_SERVER")]
     pub server: String,
-    /// For a cluster with TLS: a file made by `hopcheck certs`
+    /// For a cluster with TLS: a file made by `hopcheck certs` [default: your `hopcheck login`]
     #[arg(long, value_name = "FILE", env = "HOPCHECK_CREDENTIAL")]
     pub credential: Option<PathBuf>,
 }
@@ -76,10 +85,11 @@ pub struct Server {
 impl Server {
     /// A client that says on standard error when it has been waiting for the cluster for a while.
     pub fn connect(&self) -> anyhow::Result<Client> {
-        let mut target = Target::new(&self.server)?;
-        if let Some(path) = &self.credential {
-            target = target.with_credential(path)?;
-        }
+        let target = Target::new(&self.server)?;
+        let target = match &self.credential {
+            Some(path) => target.with_credential(path)?,
+            None => login::with_any_token(target)?,
+        };
         let client = Client::new(&target);
         let watched = client.clone();
         tokio::spawn(async move {

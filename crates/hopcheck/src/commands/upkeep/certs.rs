@@ -54,6 +54,9 @@ pub struct Args {
     // kept on a router. See journal/access-by-role.md.
     #[arg(long, requires = "switches")]
     own_rules_only: bool,
+    /// The client may read, and also waive, vouch and open maintenance windows
+    #[arg(long, group = "access", requires = "client")]
+    on_call: bool,
     /// The client may do everything
     #[arg(long, group = "access", requires = "client")]
     admin: bool,
@@ -89,6 +92,7 @@ impl Args {
                 Some(switches) if self.expect_anything => Access::ExpectAnything(switches),
                 Some(switches) => Access::Switches(switches),
                 None if self.admin => Access::Admin,
+                None if self.on_call => Access::OnCall(Access::ReadOnly.into()),
                 None => Access::ReadOnly,
             };
             let access =

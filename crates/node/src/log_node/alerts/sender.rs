@@ -137,11 +137,12 @@ impl Sender {
         if let Some(paging) = pager.latest().filter(|_| !urls.is_empty()) {
             let accepted = serving.leadership.call(|leader| {
                 let active = leader.waivers().iter().filter(|it| it.is_in_force(leader.now_us()));
-                Vec::from_iter(
-                    active.filter(|it| it.is_for_unmodelled).map(|it| it.expect.matching),
-                )
+                let windows = Vec::from_iter(active.clone().filter_map(|it| it.window()).cloned());
+                let accepted =
+                    active.filter(|it| it.purpose == hopcheck_model::Purpose::Unmodelled);
+                (Vec::from_iter(accepted.map(|it| it.expect.matching)), windows)
             });
-            let accepted = accepted.await?;
+            let (accepted, windows) = accepted.await?;
             let unmodelled = delivery.unmodelled.borrow().clone();
             self.outbox.update(&Situation {
                 paging: &paging,
@@ -152,6 +153,7 @@ impl Sender {
                 register: &tracking.latest().unwrap_or_default(),
                 waivers: &waivers,
                 accepted: &accepted,
+                windows: &windows,
                 blind_spots: &self.blind_spots,
                 placed: self.placed,
                 unmodelled: unmodelled.as_deref(),
