@@ -35,6 +35,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [old-disk](old-disk.md): a node asks its peers before it trusts its disk.
 - [the-file-names-the-log](the-file-names-the-log.md), [restores](restores.md), [debts-through-a-restore](debts-through-a-restore.md): which log wins after a restore, what clients are told, and what goes on paging.
 - [verdicts-are-stored-first](verdicts-are-stored-first.md): one more round of the log, so that no failover alters a verdict.
+- [owed-verdicts](owed-verdicts.md): how clients, `watch` and the stored mark go on past a slow step, and what still waits for it.
 
 ## The cluster and its speed
 
