@@ -89,7 +89,7 @@ class Estate:
         shown = {"HOPCHECK_TOKEN": token, "HOPCHECK_AUTHORITY": str(self.authority)}
         return subprocess.Popen(
             [HOPCHECK, *args],
-            env=self.environment | (shown if token else {}),
+            env={**self.environment, **shown} if token else self.environment,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,

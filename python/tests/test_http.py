@@ -67,6 +67,8 @@ def test_every_described_call_answers_as_described(cluster: Cluster) -> None:
     check("post", "/v1/confirm", {"switch": "tor1", "seq": 1})
     check("post", "/v1/confirm", {"switch": "tor1", "seq": 1, "recorded": False}, status=400)
     check("post", "/v1/undo?switch=tor1&seq=1")
+    check("post", "/v1/waivers", {"switches": ["tor*"], "reason": "x", "seconds": 999})
+    check("get", "/v1/sign-on", status=404)
     for method, path in sorted(untried):
         check(method, path)
 

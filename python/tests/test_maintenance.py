@@ -23,7 +23,9 @@ def alerts(cluster: Cluster) -> Iterator[Alerts]:
 
     class Receiver(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
-            posted.extend(json.loads(self.rfile.read(int(self.headers["content-length"])))["alerts"])
+            posted.extend(
+                json.loads(self.rfile.read(int(self.headers["content-length"])))["alerts"]
+            )
             self.send_response(204)
             self.end_headers()
 

@@ -5,7 +5,8 @@ import json
 import re
 import stat
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from datetime import timedelta
 from http.client import IncompleteRead
 from pathlib import Path
 
@@ -13,6 +14,8 @@ import pytest
 from browser import Page, browsing, trust
 from conftest import call, eventually
 from estate import ROLES, Estate, running_estate
+
+from hopcheck import Client, Rejected
 
 ON_CALL = {"on_call", "administrator"}
 DEPLOYS = {"deployer", "administrator"}
@@ -47,7 +50,8 @@ def log_in(estate: Estate, name: str, home: Path) -> tuple[int, str]:
     ):
         assert login.stdout is not None
         prompt = login.stdout.readline()
-        assert (found := re.fullmatch(r"Open (\S+) and confirm the code \S+\n", prompt)), prompt
+        found = re.fullmatch(r"Open (\S+) and confirm the code \S+\n", prompt)
+        assert found, prompt
         page.follow(found[1])
         page.shows("#confirm", "Confirm")
         page.click("#confirm")
@@ -135,7 +139,9 @@ def test_another_sites_page_cant_use_the_cookie(estate: Estate) -> None:
     window = {"switches": ["tor1"], **TERMS}
     for origin, status in [(estate.console.rstrip("/"), 200), ("https://other.example", 403)]:
         gateway = estate.cluster.gateways[0]
-        with estate.open(gateway, "POST", "/v1/waivers", window, Cookie=cookie, Origin=origin) as it:
+        with estate.open(
+            gateway, "POST", "/v1/waivers", window, Cookie=cookie, Origin=origin
+        ) as it:
             assert it.status == status
 
 
@@ -209,8 +215,9 @@ def test_each_role_has_just_its_rights_over_http(estate: Estate, role: str) -> N
         status, text = estate.call(token, method, path, body)
         assert status != 401
         assert (status != 403) == (role in allowed), (method, path, text)
-    verdict = json.loads(estate.call(token, "POST", "/v1/changes?if_safe=true", IDLE)[1])
-    assert verdict["result"] == ("safe" if role in DEPLOYS else "refused")
+    seq = json.loads(estate.call(token, "GET", "/v1/cut")[1])["seqs"].get("tor1", 0) + 1
+    verdict = json.loads(estate.call(token, "POST", "/v1/changes", IDLE | {"seq": seq})[1])
+    assert verdict["result"] == ("safe" if role in DEPLOYS else "refused"), verdict
 
 
 @pytest.mark.parametrize("role", ROLES)
@@ -241,6 +248,21 @@ def test_a_stream_ends_when_its_token_does(estate: Estate) -> None:
             it.read()
     code, text = estate.command("watch", token=estate.token("viewer", life_s=3))
     assert (code, "has expired" in text) == (2, True)
+
+
+def test_python_takes_a_token_or_a_function_that_renews_it(estate: Estate) -> None:
+    def client(token: str | Callable[[], str]) -> Client:
+        return Client(estate.cluster.server, token=token, authority=estate.authority)
+
+    with client(estate.token("on_call")) as on_call:
+        window = on_call.maintenance("spine1", duration=timedelta(seconds=1))
+        assert (window["switches"], window["granted_by"]) == (["spine1"], "ann@example.com")
+    expired = estate.token("viewer", life_s=-1)
+    with client(expired) as late, pytest.raises(Rejected, match="has expired"):
+        late.status()
+    tokens, fresh = iter([expired]), estate.token("viewer")
+    with client(lambda: next(tokens, fresh)) as renewing:
+        assert renewing.status()["ready"]
 
 
 def test_keys_rotate_and_outlast_an_outage_of_the_issuer(own_estate: Estate) -> None:

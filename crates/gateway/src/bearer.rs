@@ -32,10 +32,11 @@ impl TurnedAway {
     }
 
     pub fn status(&self) -> Status {
-        match self.0.as_deref() {
-            Some(Refusal::Expired) => expired(),
-            _ => Status::unauthenticated(self.why()),
-        }
+        if self.has_expired() { expired() } else { Status::unauthenticated(self.why()) }
+    }
+
+    pub fn has_expired(&self) -> bool {
+        self.0.as_deref() == Some(&Refusal::Expired)
     }
 }
 

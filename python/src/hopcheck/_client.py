@@ -103,6 +103,10 @@ class Client:
     `servers` is one or more `host:port`, with commas between, and `credential` a file made by
     `hopcheck certs`. They default to `HOPCHECK_SERVER` and `HOPCHECK_CREDENTIAL`. A call that only
     reads raises `Unreachable` after `timeout_s`.
+
+    With sign-on, a `token` and the cluster's `authority` certificate can stand for a credential.
+    They default to `HOPCHECK_TOKEN` and `HOPCHECK_AUTHORITY`. A token that is a function is asked
+    at each request, so that it can renew itself.
     """
 
     def __init__(
@@ -110,12 +114,19 @@ class Client:
         servers: str | None = None,
         *,
         credential: str | os.PathLike[str] | None = None,
+        token: str | Callable[[], str] | None = None,
+        authority: str | os.PathLike[str] | None = None,
         timeout_s: float = 60,
     ) -> None:
         servers = servers or os.environ.get("HOPCHECK_SERVER")
         if not servers:
             raise ValueError("name the cluster's gateways, here or in HOPCHECK_SERVER")
-        self._gateways = Gateways(servers, credential or os.environ.get("HOPCHECK_CREDENTIAL"))
+        self._gateways = Gateways(
+            servers,
+            credential or (None if token else os.environ.get("HOPCHECK_CREDENTIAL")),
+            token or os.environ.get("HOPCHECK_TOKEN"),
+            authority or os.environ.get("HOPCHECK_AUTHORITY"),
+        )
         self._timeout_s = timeout_s
         self._logs = Logs()
         self._clock = Clock(self._read_clock)
@@ -426,10 +437,15 @@ class Client:
 
     def waive(self, expect: Expect, *, reason: str, duration: timedelta) -> Json:
         """Expects these findings of every change for a while, and returns the waiver."""
-        grant = {"expect": expect, "reason": reason, "seconds": _seconds(duration)}
-        return self._lines("POST", _path("waivers", attempt=_attempt()), _body([grant]), math.inf)[
-            0
-        ]
+        return self._grant(expect=expect, reason=reason, seconds=_seconds(duration))
+
+    def maintenance(self, *switches: str, duration: timedelta, reason: str = "maintenance") -> Json:
+        """Opens a window in which no alert begins for these switches, and returns its waiver."""
+        return self._grant(switches=switches, reason=reason, seconds=_seconds(duration))
+
+    def _grant(self, **grant: object) -> Json:
+        path = _path("waivers", attempt=_attempt())
+        return self._lines("POST", path, _body([grant]), math.inf)[0]
 
     def waivers(self, *, expected: bool = False) -> list[Json]:
         """With `expected`, the faults that their own changes expected instead."""

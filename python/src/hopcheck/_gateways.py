@@ -35,6 +35,8 @@ _KEEPALIVE = {"TCP_KEEPIDLE": 2, "TCP_KEEPALIVE": 2, "TCP_KEEPINTVL": 2, "TCP_KE
 # These calls stay with the log of their first try, which they name in this header.
 _ALTERING = ("/v1/undo", "/v1/edits", "/v1/intents", "/v1/trust", "/v1/waivers")
 _LINEAGE = "hopcheck-lineage"
+# Only the token's time is up, so the call may work with a newer one.
+_EXPIRED = "hopcheck-expired"
 # Behind a load balancer, only a connection's own gateway can tell that it is cut off from the log.
 _REDIALS = {"hopcheck-redials": "true"}
 # The ways in which versions of `ssl` tell of a connection that has merely ended.
@@ -87,6 +89,14 @@ def _tls_context(credential: str | os.PathLike[str]) -> ssl.SSLContext:
     return context
 
 
+def _tls_context_trusting(authority: str | os.PathLike[str] | None) -> ssl.SSLContext:
+    if not authority:
+        raise ValueError("a token needs the cluster's authority.crt, here or in HOPCHECK_AUTHORITY")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(authority)
+    return context
+
+
 def _address(text: str) -> str:
     parts = urlsplit(text if "//" in text else f"//{text}")
     if not parts.hostname or parts.port is None:
@@ -95,9 +105,18 @@ def _address(text: str) -> str:
 
 
 class Gateways:
-    def __init__(self, servers: str, credential: str | os.PathLike[str] | None) -> None:
+    def __init__(
+        self,
+        servers: str,
+        credential: str | os.PathLike[str] | None,
+        token: str | Callable[[], str] | None = None,
+        authority: str | os.PathLike[str] | None = None,
+    ) -> None:
         self._addresses = [_address(text.strip()) for text in servers.split(",")]
         self._tls = _tls_context(credential) if credential else None
+        self._token = None if credential else token
+        if self._token:
+            self._tls = _tls_context_trusting(authority)
         # The file may be out of reach later.
         self._authority = b"".join(self._tls.get_ca_certs(binary_form=True)) if self._tls else b""
         self._asked_at: dict[Holder, float] = {}
@@ -178,6 +197,7 @@ class Gateways:
     ) -> Iterator[HTTPResponse]:
         """One attempt. It ends at `until`, or once its gateway has been outdone for `grace_s`."""
         address, done, outdone = self._current, threading.Event(), threading.Event()
+        bearer = self._bearer()
         connection = self._connection(address)
         try:
             if connection.sock is None:
@@ -191,11 +211,14 @@ class Gateways:
             # A gateway that turns a credential down may close before a long body is sent. Its
             # reason can still be read, and must be, or the call would be sent again without end.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError, *_TLS_CLOSED):
-                connection.request(method, path, body, _REDIALS | ({_LINEAGE: log} if log else {}))
+                headers = _REDIALS | bearer | ({_LINEAGE: log} if log else {})
+                connection.request(method, path, body, headers)
             response = connection.getresponse()
             # Headers that are cut off pass for whole ones, of an answer that is empty.
             if response.length is None and not response.chunked:
                 raise HTTPException("the answer was cut off")
+            if response.getheader(_EXPIRED) and self._bearer() != bearer:
+                raise HTTPException("the token expired during the call")
             if response.status != 200:
                 raise _failure(response)
             yield response
@@ -210,6 +233,10 @@ class Gateways:
         finally:
             done.set()
         self._idle[address].append(connection)
+
+    def _bearer(self) -> dict[str, str]:
+        token = self._token() if callable(self._token) else self._token
+        return {"Authorization": f"Bearer {token.strip()}"} if token else {}
 
     def _connection(self, address: str) -> _Connection:
         """Never one from before a fork, whose answers would go to whichever process reads first."""

@@ -21,7 +21,8 @@ const FOR_SIGNING_IN: [&str; 4] = ["/v1/sign-on", "/sign-in", "/signed-in", "/si
 /// Its header tells the console to sign in.
 pub(crate) fn unauthorized(turned_away: &TurnedAway) -> Response {
     let problem = Problem(StatusCode::UNAUTHORIZED, turned_away.why());
-    ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
+    let expired = turned_away.has_expired().then_some([(hopcheck_api::EXPIRED_HEADER, "true")]);
+    ([(header::WWW_AUTHENTICATE, "Bearer")], expired, problem).into_response()
 }
 
 fn vet(names: &HostNames, request: &Request) -> Result<Authority, Problem> {
