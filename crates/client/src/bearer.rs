@@ -22,7 +22,7 @@ const MOST_BYTES: usize = 1 << 20;
 pub type TokenSource = Arc<dyn Fn() -> Result<String, String> + Send + Sync>;
 
 /// Adds a connection's token, if it has one, to each call.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Bearer(Option<AsciiMetadataValue>);
 
 impl Bearer {

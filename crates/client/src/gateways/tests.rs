@@ -8,8 +8,11 @@ impl Scripted {
     /// They all work at first.
     pub fn new(count: usize) -> Self {
         let channel = tonic::transport::Endpoint::from_static("http://127.0.0.1:1").connect_lazy();
-        let health =
-            Health { standing: GatewayState::Settled, shared: Some(stub(channel)), epoch: 0 };
+        let health = Health {
+            standing: GatewayState::Settled,
+            shared: Some(stub(Connection::new(channel, Default::default()))),
+            epoch: 0,
+        };
         let (tell, health) = watch::channel(vec![health; count]);
         let dialer = Target::new("127.0.0.1:1").unwrap().dialers[0].clone();
         let gateway = Gateway { dialer, heard: false.into(), spare_connections: 0.into() };

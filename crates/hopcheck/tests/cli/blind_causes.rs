@@ -491,7 +491,8 @@ async fn a_message_of_reports_that_is_too_large_makes_its_switches_blind() {
         vec![opening(false), large("spine2", SubmitRequest::default())],
     ];
     let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
-    let mut client = hopcheck_client::Stub::new(endpoint.connect().await.unwrap());
+    let mut client =
+        hopcheck_api::hopcheck_client::HopcheckClient::new(endpoint.connect().await.unwrap());
     for requests in calls {
         let answer = async {
             client.submit(futures::stream::iter(requests)).await?.into_inner().message().await

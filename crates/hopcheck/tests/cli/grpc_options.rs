@@ -1,8 +1,8 @@
 //! A gRPC call has one set of options.
 
 use futures::{StreamExt, TryStreamExt, stream};
+use hopcheck_api::hopcheck_client::HopcheckClient;
 use hopcheck_api::{Change, ProposeOptions, ProposeRequest, SubmitOptions, SubmitRequest};
-use hopcheck_client::Stub;
 use tonic::transport::Endpoint;
 use tonic::{Code, Status};
 
@@ -12,7 +12,7 @@ use crate::harness::{Cluster, change, route};
 async fn call(cluster: &Cluster, is_file: bool, flags: [Option<bool>; 2]) -> Result<usize, Status> {
     let address = cluster.server.split(',').next().unwrap();
     let endpoint = Endpoint::from_shared(format!("http://{address}")).unwrap();
-    let mut stub = Stub::new(endpoint.connect().await.unwrap());
+    let mut stub = HopcheckClient::new(endpoint.connect().await.unwrap());
     let json = change("spine1", 1, &[route("10.1.2.0/24", &["t1"])]).into();
     let requests = stream::iter(flags.into_iter().zip([vec![], vec![Change { id: 1, json }]]));
     let responses = if is_file {

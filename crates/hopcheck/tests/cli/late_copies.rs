@@ -274,7 +274,8 @@ async fn alert_settings_that_were_replaced_do_not_come_back() {
     let cluster = Cluster::fabric(&[]);
     let address = cluster.server.split(',').next().unwrap();
     let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
-    let mut client = hopcheck_client::Stub::new(endpoint.connect().await.unwrap());
+    let mut client =
+        hopcheck_api::hopcheck_client::HopcheckClient::new(endpoint.connect().await.unwrap());
     let (url, _posts) = webhook::webhook();
     for (attempt, webhook) in [(1, String::new()), (2, url.clone()), (1, String::new())] {
         let request =
@@ -340,7 +341,8 @@ async fn an_undo_that_was_rejected_for_its_switch_stays_rejected() {
     let cluster = Cluster::fabric(&[]);
     let address = cluster.server.split(',').next().unwrap();
     let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
-    let mut client = hopcheck_client::Stub::new(endpoint.connect().await.unwrap());
+    let mut client =
+        hopcheck_api::hopcheck_client::HopcheckClient::new(endpoint.connect().await.unwrap());
     let mut undo = async |attempt| {
         let request = hopcheck_api::UndoRequest {
             switch: "new".into(),

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use hopcheck_api::hopcheck_client::HopcheckClient;
 use hopcheck_api::{LoadRequest, LoadResponse};
-use hopcheck_client::Stub;
 use nix::sys::signal::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -22,7 +22,7 @@ fn finish(load_id: u64, index: u64) -> LoadRequest {
 async fn call(cluster: &Cluster, requests: &[LoadRequest]) -> (Vec<LoadResponse>, Option<String>) {
     let address = cluster.server.split(',').next().unwrap();
     let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
-    let mut client = Stub::new(endpoint.connect().await.unwrap());
+    let mut client = HopcheckClient::new(endpoint.connect().await.unwrap());
     'again: loop {
         let requests = tonic::codegen::tokio_stream::iter(requests.to_vec());
         let (mut responses, mut all) = (client.load(requests).await.unwrap().into_inner(), vec![]);
@@ -107,7 +107,7 @@ async fn a_first_block_that_comes_late_leaves_a_base_that_was_loaded_meanwhile()
     let cluster = Cluster::fabric(&[]);
     let address = cluster.server.split(',').next().unwrap();
     let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
-    let mut client = Stub::new(endpoint.connect().await.unwrap());
+    let mut client = HopcheckClient::new(endpoint.connect().await.unwrap());
     let (late, blocks) = futures::channel::mpsc::unbounded();
     let mut request = tonic::Request::new(blocks);
     request.metadata_mut().insert(hopcheck_api::LOAD_HEADER, 1.into());
@@ -126,7 +126,7 @@ fn so_does_an_unannounced_load_whose_client_hung_up_on_a_paused_gateway() {
         let address = cluster.server.split(',').next().unwrap();
         let endpoint =
             tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
-        let mut client = Stub::new(endpoint.connect().await.unwrap());
+        let mut client = HopcheckClient::new(endpoint.connect().await.unwrap());
         _ = client.clock(hopcheck_api::ClockRequest {}).await;
         cluster.signal("gateway1", Signal::SIGSTOP);
         let lines = base_for("10.1.0.0/24").repeat(100);
@@ -150,7 +150,8 @@ async fn bytes_of_an_abandoned_load(first: LoadRequest) -> Vec<u8> {
     let channel = tonic::transport::Endpoint::from_shared(address).unwrap().connect_lazy();
     let (lines, (sender, blocks)) = (first.lines.clone(), futures::channel::mpsc::unbounded());
     sender.unbounded_send(first).unwrap();
-    let call = tokio::spawn(async move { Stub::new(channel).load(blocks).await.map(drop) });
+    let call =
+        tokio::spawn(async move { HopcheckClient::new(channel).load(blocks).await.map(drop) });
     let (mut socket, mut bytes) = (listener.accept().await.unwrap().0, Vec::new());
     while !bytes.ends_with(&lines) {
         assert!(socket.read_buf(&mut bytes).await.unwrap() > 0);

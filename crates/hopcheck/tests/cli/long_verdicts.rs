@@ -1,7 +1,7 @@
 //! A verdict that is too long for one gRPC message comes in pieces.
 
+use hopcheck_api::hopcheck_client::HopcheckClient;
 use hopcheck_api::{Change, SubmitOptions, SubmitRequest, VerdictJoiner, WatchRequest};
-use hopcheck_client::Stub;
 use serde_json::json;
 
 use crate::harness::*;
@@ -9,7 +9,7 @@ use crate::overload::sizes::stock_client;
 
 /// Sends one line in a call of its own, and returns its verdict.
 pub async fn call(
-    client: &mut Stub,
+    client: &mut HopcheckClient<tonic::transport::Channel>,
     options: SubmitOptions,
     (id, line): (u64, &str),
 ) -> tonic::Result<hopcheck_api::Verdict> {

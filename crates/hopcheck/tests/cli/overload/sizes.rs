@@ -1,17 +1,17 @@
 //! Large changes, steps and files get their answers, in messages that a stock client takes.
 
+use hopcheck_api::hopcheck_client::HopcheckClient;
 use hopcheck_api::{InverseRequest, WatchRequest};
-use hopcheck_client::Stub;
 use serde_json::{Value, json};
 
 use super::{WINDOW, cluster_with_little_room};
 use crate::harness::*;
 
 /// With tonic's own limit of 4 MiB on a message.
-pub async fn stock_client(cluster: &Cluster) -> Stub {
+pub async fn stock_client(cluster: &Cluster) -> HopcheckClient<tonic::transport::Channel> {
     let address = cluster.server.split(',').next().unwrap();
     let endpoint = tonic::transport::Endpoint::from_shared(format!("http://{address}")).unwrap();
-    Stub::new(endpoint.connect().await.unwrap())
+    HopcheckClient::new(endpoint.connect().await.unwrap())
 }
 
 #[tokio::test]
