@@ -32,7 +32,12 @@ impl<T: Clone> Gate<T> {
     /// An edit goes alone.
     pub(crate) fn choose(&mut self, most: usize, view: &View<T>) -> Vec<Candidate<T>> {
         let (ahead, aside) = (self.line.ahead(), self.seqs_aside());
-        self.queue.end_delays(&self.pending, &self.installs, self.walks.room(view.now_us), view);
+        self.queue.end_delays(
+            &self.pending,
+            &self.installs,
+            self.walks.room(view.now_us, view.network),
+            view,
+        );
         self.queue
             .wake(view, &ahead, |it| ahead.seqs.get(&it.0) >= Some(&it.1) || aside.contains(&it));
         let halted = self.line.followable().filter(|it| !it.1).map(|(it, _)| it.submission());
@@ -118,7 +123,9 @@ impl<T: Clone> Gate<T> {
                 let spots = choice.spots.get_or_insert_with(|| view.spots());
                 candidate.is_walked = spots.has_stall(candidate.asked, view.now_us);
                 let is_worth_it = || is_worth_it(&candidate.step, view.network);
-                if candidate.is_walked && !(is_worth_it() && self.walks.take(view.now_us)) {
+                if candidate.is_walked
+                    && !(is_worth_it() && self.walks.take(view.now_us, view.network))
+                {
                     self.queue.wait_for(Awaited::Walk, candidate);
                     return None;
                 }
