@@ -51,6 +51,23 @@ fn sizes_that_cannot_be_made_are_refused() {
 }
 
 #[test]
+fn a_day_gives_the_waits_of_each_sort_of_user() {
+    let few = "--engineers 2 --watchers 2 --dry-runs 5 --recheck 20 --patience-s 180";
+    let run = with_cluster(&format!("bench --job day --scale 0 --seconds 6 --rate 200 {few}"));
+    let lines = run.json();
+    let wave = part(&lines, "wave");
+    for sort in ["gated", "not_gated", "incident", "watched", "dry_runs"] {
+        assert!(wave[sort]["count"].as_u64() > Some(0), "{sort}");
+    }
+    assert!(wave["questions"]["traces"]["count"].as_u64() > Some(0));
+    assert!(wave["outage"]["harm"] == "killed" && wave.get("paged_ms").is_some());
+    assert_eq!(part(&lines, "check")["unanswered"], 0);
+    for name in ["check", "recheck"] {
+        assert_eq!(part(&lines, name)["wrong"]["count"], 0);
+    }
+}
+
+#[test]
 fn bench_checks_every_answer_through_the_loss_of_the_leader() {
     let args = format!("bench {SMALL} --recheck 40 --kill leader --patience-s 180");
     let lines = with_cluster(&args).exits(0).json();

@@ -75,9 +75,11 @@ impl Incident {
     /// The usual length of a wave that has one.
     pub const SECONDS: f64 = 14.0;
 
-    /// When it breaks and is mended, each in half of that time, in a wave of this length.
+    /// When it breaks and is mended, each in half of that time, in a wave of this length. In a long wave it
+    /// lasts 40 s, and begins just before the third at which a benchmark strikes a node.
     pub fn span_s(seconds: f64) -> Range<f64> {
-        seconds * 3.0 / Self::SECONDS..seconds * 11.0 / Self::SECONDS
+        let start_s = (seconds * 3.0 / Self::SECONDS).max(seconds / 3.0 - 8.0);
+        start_s..(seconds * 11.0 / Self::SECONDS).min(start_s + 40.0)
     }
 }
 

@@ -61,6 +61,9 @@ pub struct WaveReport {
     pub storms: BTreeMap<String, Waits>,
     pub incident: Waits,
     pub recovery: Option<Recovery>,
+    /// From the incident's start until its page, if alerts were on and it withdraws any prefix.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub paged_ms: Option<Wait>,
     /// Of the changes due in each second.
     pub p99_by_second_ms: Vec<Wait>,
     pub dry_runs: Option<Waits>,
@@ -126,6 +129,7 @@ impl WaveReport {
                 .into_iter()
                 .map(|waits| Waits::from_iter(waits).p99_ms)
                 .collect(),
+            paged_ms: None,
             dry_runs: None,
             questions: QuestionWaits::default(),
             outage: None,
@@ -173,6 +177,11 @@ impl Display for WaveReport {
         }
         if let Some(recovery) = &self.recovery {
             write!(f, "\n  {recovery}")?;
+        }
+        match self.paged_ms {
+            Some(Wait::ENDLESS) => write!(f, "\n  the incident didn't page")?,
+            Some(wait) => write!(f, "\n  the incident paged after {wait}")?,
+            None => {}
         }
         if let Some(Outage { node, harm, at_s, redundant_after_s }) = &self.outage {
             write!(f, "\n  {node} was {} at {at_s:.1} s", harm.name())?;
