@@ -42,7 +42,8 @@ impl<T: Clone> Gate<T> {
             .wake(view, &ahead, |it| ahead.seqs.get(&it.0) >= Some(&it.1) || aside.contains(&it));
         let halted = self.line.followable().filter(|it| !it.1).map(|(it, _)| it.submission());
         let halted = BTreeSet::from_iter(halted);
-        self.queue.resume(self.queue.order.halted().into_iter().filter(|it| !halted.contains(it)));
+        let stirred = self.queue.order.take_stirred(|it| halted.contains(it));
+        self.queue.resume(stirred);
         let unnumbered = self.line.followable().filter(|it| it.1 && it.0.candidate.turn.is_some());
         let attempts = unnumbered.map(|(it, _)| it.candidate.attempt).collect();
         let mut choice = Choice { chosen: Vec::new(), ahead, attempts, aside, halted, spots: None };

@@ -25,11 +25,13 @@ pub struct Submissions<T> {
     waiting: BTreeSet<Rank>,
     /// Those of them that wait only for earlier lines, by submission and arrival.
     halted: BTreeMap<u64, BTreeMap<u64, Candidate<T>>>,
+    /// The submissions among those whose first line may be free to go on. Beside a stall, most wait for seconds.
+    stirred: BTreeSet<u64>,
 }
 
 impl<T> Submissions<T> {
     pub fn new() -> Self {
-        Self { waiting: BTreeSet::new(), halted: BTreeMap::new() }
+        Self { waiting: BTreeSet::new(), halted: BTreeMap::new(), stirred: BTreeSet::new() }
     }
 
     /// Call this wherever a candidate is kept that has been considered, unless it is held.
@@ -38,7 +40,10 @@ impl<T> Submissions<T> {
     }
 
     pub fn end_wait(&mut self, candidate: &Candidate<T>) {
-        self.waiting.remove(&candidate.rank());
+        let rank = candidate.rank();
+        if self.waiting.remove(&rank) && self.halted.contains_key(&rank.submission) {
+            self.stirred.insert(rank.submission);
+        }
     }
 
     pub fn is_waiting(&self, rank: Rank) -> bool {
@@ -53,11 +58,12 @@ impl<T> Submissions<T> {
         self.begin_wait(&candidate);
         let Rank { submission, arrival } = candidate.rank();
         self.halted.entry(submission).or_default().insert(arrival, candidate);
+        self.stirred.insert(submission);
     }
 
-    /// Those that have halted lines.
-    pub fn halted(&self) -> Vec<u64> {
-        self.halted.keys().copied().collect()
+    /// Those that may be [resumed](Self::resume), which the caller must try unless it keeps them.
+    pub fn take_stirred(&mut self, is_kept: impl Fn(&u64) -> bool) -> Vec<u64> {
+        self.stirred.extract_if(.., |it| !is_kept(it)).collect()
     }
 
     pub fn halted_lines(&mut self) -> impl Iterator<Item = &mut Candidate<T>> {
