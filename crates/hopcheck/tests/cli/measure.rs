@@ -63,7 +63,7 @@ fn a_day_gives_the_waits_of_each_sort_of_user() {
     assert!(wave["outage"]["harm"] == "killed" && wave.get("paged_ms").is_some());
     assert_eq!(part(&lines, "check")["unanswered"], 0);
     for name in ["check", "recheck"] {
-        assert_eq!(part(&lines, name)["wrong"]["count"], 0);
+        assert_eq!(part(&lines, name)["wrong"], 0);
     }
 }
 
