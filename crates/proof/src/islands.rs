@@ -52,16 +52,17 @@ fn connected(
 ) -> Vec<SwitchId> {
     let (mut found, mut is_found) = (vec![start], vec![false; tables.switch_ids().len()]);
     is_found[start.index()] = true;
-    let mut place = 0;
-    while let Some(&id) = found.get(place).filter(|_| found.len() <= most) {
+    // Depth first, which is the quicker to leave a full mesh.
+    let mut open = vec![start];
+    while let Some(id) = open.pop().filter(|_| found.len() <= most) {
         let wiring = tables.switch(id).wiring(Side::After);
         for link in wiring.live_links().iter() {
             let peer = wiring.peer(link).0;
             if is_chosen(peer) && !std::mem::replace(&mut is_found[peer.index()], true) {
                 found.push(peer);
+                open.push(peer);
             }
         }
-        place += 1;
     }
     found
 }

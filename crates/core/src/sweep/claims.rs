@@ -76,6 +76,8 @@ pub(super) enum Claim {
     Has(Sided<bool>, PortId),
     /// Likewise, or else it sends over no link, and is as it was.
     HasOrEnds(Sided<bool>, Option<PortId>),
+    /// It lost every packet before the step.
+    LostAll,
     /// The class was walked through the switch, so any member there may matter.
     Walked,
 }
@@ -102,6 +104,10 @@ impl Claim {
                     || !live(After).meets(links)
                         && (!switch.is_touched
                             || actions.before == actions.after && live(Before) == live(After))
+            }
+            Self::LostAll => {
+                let does = switch.actions.get(actions.before).does;
+                live(Before).is_empty() && !matches!(does, Does::Deliver | Does::Deny)
             }
             Self::Walked => false,
         }

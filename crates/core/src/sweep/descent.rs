@@ -54,7 +54,8 @@ impl Default for Payoff {
 /// The one changed switch, if the step only writes its routes. A longer route there hides the change.
 fn sole_switch(tables: &Tables) -> Option<SwitchId> {
     let delta = &tables.delta;
-    let only_routes = delta.filters.is_empty() && delta.groups.is_empty() && delta.rewired.is_empty();
+    let only_routes =
+        delta.filters.is_empty() && delta.groups.is_empty() && delta.rewired.is_empty();
     (only_routes && delta.switches.len() == 1).then(|| delta.switches[0])
 }
 
@@ -67,7 +68,13 @@ impl Listing {
     }
 
     /// Adds all inside a prefix that may break the claims, unless that takes more than so many rules.
-    fn extend(&mut self, tables: &Tables, claims: &Claims, (dest, most): (Dest, usize), work: &mut usize) -> bool {
+    fn extend(
+        &mut self,
+        tables: &Tables,
+        claims: &Claims,
+        (dest, most): (Dest, usize),
+        work: &mut usize,
+    ) -> bool {
         let edits = if self.has_the_edits { &[] } else { &tables.delta.routes[..] };
         let (mut failing, mut rules, sole) = (Vec::new(), edits.len(), sole_switch(tables));
         for id in claims.switches() {
@@ -95,7 +102,8 @@ impl Listing {
         edits.iter().for_each(|it| see(it.layer));
         for own in failing.chunk_by(|a, b| a.0 == b.0) {
             let (id, mut listed) = (own[0].0, own.iter().map(|it| it.1).peekable());
-            let users = listed.clone().flat_map(|it| tables.switch(id).actions.get(it).listed_users());
+            let users =
+                listed.clone().flat_map(|it| tables.switch(id).actions.get(it).listed_users());
             users.filter_map(User::layer).for_each(&mut see);
             self.unlisted.entry(id).or_default().retain(|it| listed.next_if_eq(it).is_none());
         }
@@ -223,11 +231,13 @@ impl<const W: usize> Run<'_, '_, '_, W> {
         } else if layer.notes.has_rewrites {
             return Err(GaveUp("rewrite").into());
         }
-        if self.may_argue && (self.payoff.credit >= WORK_PER_LANE || self.sweep.has_no_lanes) {
+        if self.may_argue && self.payoff.credit >= WORK_PER_LANE {
             let known = self.block.gates.work;
             let is_cleared = self.argue(id, layer.dest)?.is_empty();
             let spared = if is_cleared { self.payoff.work_per_lane * (1 + inner) } else { 0 };
-            self.payoff.credit = (self.payoff.credit + spared).saturating_sub(self.block.gates.work - known + WORK_PER_LANE * usize::from(!is_cleared));
+            self.payoff.credit = (self.payoff.credit + spared).saturating_sub(
+                self.block.gates.work - known + WORK_PER_LANE * usize::from(!is_cleared),
+            );
             if is_cleared {
                 return self.take_exceptions(layer.dest, inner).map(|()| false);
             }
@@ -240,9 +250,11 @@ impl<const W: usize> Run<'_, '_, '_, W> {
 
     /// The outermost layers inside a prefix that break a claim, in address order.
     fn exceptions(&mut self, dest: Dest, inner: usize) -> Vec<LayerId> {
-        let (tables, layers, span) = (self.sweep.tables, &self.sweep.tables.layers, self.sweep.span);
+        let (tables, layers, span) =
+            (self.sweep.tables, &self.sweep.tables.layers, self.sweep.span);
         self.local.claims.index(tables);
-        let (claims, work, sole) = (&self.local.claims, &mut self.block.gates.work, sole_switch(tables));
+        let (claims, work, sole) =
+            (&self.local.claims, &mut self.block.gates.work, sole_switch(tables));
         *work += claims.len().iter().sum::<usize>() / 2;
         let mut found = Vec::new();
         let look = |id: LayerId, found: &mut Vec<LayerId>, work: &mut usize| {

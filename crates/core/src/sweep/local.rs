@@ -11,20 +11,22 @@
 //!   that ends in no fault shows what they deliver and deny.
 //! - **Detours.** A link leads, at once or by one more switch, to states that the other side leads to, past
 //!   the same ACLs. That needs no proof. It says nothing of loops, since a new link on a cycle is a finding.
+//!   A switch that lost every packet needs none for links to switches that start all packets themselves.
 //!
 //! The step edits no filter, its switches make U-turns, and no rewrite or leak bears on the suspect. Each
 //! argument reads routes, and leaves [claims](super::claims), which the filters that forward must pass too.
 
 use hopcheck_model::{Stage, SwitchId};
 use hopcheck_tables::{
-    ActionId, Chain, Dest, Label, LayerId, PortId, PortMask, Shelf, Side, Sided, Tables,
+    ActionId, Chain, Dest, Label, LayerId, List, PortId, PortMask, Shelf, Side, Sided, Tables,
 };
 use smallvec::SmallVec;
 
 use super::claims::{Change, Claim, Claims, rewrites};
 use super::floor::{label, leads_downhill};
+use super::gates::has_steers;
 use super::{Proved, Sweep};
-use crate::{Bounds, Kinds};
+use crate::{Bounds, Kinds, Suspect};
 use Side::{After, Before};
 
 /// How many links a walk may follow, and how many of them in a row.
@@ -92,21 +94,16 @@ struct Path {
     walk: u32,
 }
 
-impl<'a> Sweep<'a> {
-    pub fn may_argue(&self) -> bool {
-        let Self { tables, suspect, .. } = *self;
-        self.proved.is_some()
-            && suspect.bounds.is_some()
-            && !self.seeks_gains
-            && !suspect.leaks
-            && suspect.rewriters.iter().all(|it| it.1.is_empty())
-            && tables.delta.filters.is_empty()
-            && tables.delta.switches.iter().all(|&it| tables.switch(it).wiring(After).u_turns)
-    }
+pub(super) fn may_argue(tables: &Tables, suspect: &Suspect) -> bool {
+    suspect.bounds.is_some()
+        && !suspect.leaks
+        && suspect.rewriters.iter().all(|it| it.1.is_empty())
+        && tables.delta.filters.is_empty()
+        && tables.delta.switches.iter().all(|&it| tables.switch(it).wiring(After).u_turns)
 }
 
 impl<'a, 's> Local<'a, 's> {
-    /// Only for a sweep that [may argue](Sweep::may_argue).
+    /// Only for a sweep that has a proof, and [may argue](may_argue).
     pub fn new(sweep: Sweep<'a>, store: &'s mut Store, layer: LayerId) -> Self {
         let (tables, given) = (sweep.tables, sweep.proved.zip(sweep.suspect.bounds.as_ref()));
         let (proved, bounds) = given.expect("it may argue");
@@ -163,7 +160,9 @@ impl<'a, 's> Local<'a, 's> {
             let Sweep { fence, suspect, .. } = self.sweep;
             let is_fenced = fence.iter().any(|it| it.overlaps(&suspect.cube));
             let detour = (!change.gains_a_loss).then_some((After, gained, is_fenced));
-            left |= Kinds::BLACK_HOLE.when(!self.either(id, detour, by_sites));
+            let is_old = !change.gains_a_loss && self.tries(|it| it.only_joins_others(id, gained))
+                || self.either(id, detour, by_sites);
+            left |= Kinds::BLACK_HOLE.when(!is_old);
         }
         if !((kinds & FAULTS) - left).is_empty() {
             let detour = Some((Before, lost, false));
@@ -246,7 +245,11 @@ impl<'a, 's> Local<'a, 's> {
 /// Detours.
 impl Local<'_, '_> {
     /// Whether the other side has a detour for each of some links on one side.
-    fn has_detours(&mut self, id: SwitchId, (side, links, is_fenced): (Side, &PortMask, bool)) -> bool {
+    fn has_detours(
+        &mut self,
+        id: SwitchId,
+        (side, links, is_fenced): (Side, &PortMask, bool),
+    ) -> bool {
         if links.is_empty() {
             return true;
         }
@@ -275,12 +278,38 @@ impl Local<'_, '_> {
         })
     }
 
+    /// Whether a switch lost every packet before, and some links lead only to switches that start every packet
+    /// themselves. Its entries then had a loss, and the places beyond were reached anyway.
+    fn only_joins_others(&mut self, id: SwitchId, links: &PortMask) -> bool {
+        !links.is_empty()
+            && self.require(id, Claim::LostAll)
+            && links.iter().all(|link| {
+                let (peer, tables) = (self.peer(id, link).0, self.tables);
+                let (switch, onward) = (tables.switch(peer), self.live_links(After, peer));
+                let denies = |list: &List| list.has(Shelf::Deny) || list.has(Shelf::Fenced);
+                // A packet that a filter takes must go where the switch's own do.
+                let (sides, all) = (Sided { before: false, after: true }, onward.iter());
+                let mut needed = all.take_while(|_| has_steers(switch));
+                switch.wiring(After).is_source
+                    && switch.wiring(After).u_turns
+                    && !switch.filters.lists(Stage::In).any(|it| it.ports.is_none() && denies(it))
+                    && needed.all(|it| self.require(peer, Claim::Has(sides, it)))
+                    // A loss at once would be a dead end only for the packet that has crossed the link.
+                    && self.require(peer, Claim::Relays(After, onward.clone()))
+            })
+    }
+
     /// Whether a switch sends, on one side, to all the states that some of another's links lead to.
-    fn leads_alike(&mut self, (side, by): (Side, SwitchId), (id, links): (SwitchId, &PortMask)) -> bool {
+    fn leads_alike(
+        &mut self,
+        (side, by): (Side, SwitchId),
+        (id, links): (SwitchId, &PortMask),
+    ) -> bool {
         let (own, sides) = (self.live_links(side, by), Sided::from_fn(|it| it == side));
         links.iter().all(|link| {
             self.work += own.len() / 4;
-            let port = own.iter().find(|&it| self.arrive_alike(self.peer(by, it), self.peer(id, link)));
+            let port =
+                own.iter().find(|&it| self.arrive_alike(self.peer(by, it), self.peer(id, link)));
             port.is_some_and(|it| self.require(by, Claim::Has(sides, it)))
         })
     }
@@ -295,7 +324,8 @@ impl Local<'_, '_> {
     /// Whether a switch lets every packet by.
     fn is_open(&self, id: SwitchId, is_fenced: bool) -> bool {
         let switch = self.tables.switch(id);
-        let has = |shelf| [Stage::In, Stage::Out].iter().any(|&it| switch.filters.count(it, shelf) > 0);
+        let has =
+            |shelf| [Stage::In, Stage::Out].iter().any(|&it| switch.filters.count(it, shelf) > 0);
         switch.wiring(After).u_turns && !has(Shelf::Deny) && !(is_fenced && has(Shelf::Fenced))
     }
 }
@@ -381,7 +411,9 @@ impl Local<'_, '_> {
             let own = self.kinds_at(id);
             if own.intersects(kind) {
                 return false;
-            } else if !self.is_new_to(walk, id) || !own.intersects(minded) && self.stops_at(id, floor) {
+            } else if !self.is_new_to(walk, id)
+                || !own.intersects(minded) && self.stops_at(id, floor)
+            {
                 continue;
             }
             let onward = self.live_links(After, id);
@@ -427,11 +459,13 @@ impl Local<'_, '_> {
     /// Whether a path that is there on some sides leads from a switch past all uneven sites, and to no fault.
     fn has_a_clean_path(&mut self, id: SwitchId, sides: Sided<bool>) -> bool {
         // A longer prefix may have fewer changed switches, but no more.
-        let others = SmallVec::<[_; 2]>::from_iter(self.changed.iter().copied().filter(|&it| it != id));
+        let others =
+            SmallVec::<[_; 2]>::from_iter(self.changed.iter().copied().filter(|&it| it != id));
         let is_old = sides.before && sides.after && !others.is_empty();
         let heights = others.iter().filter(|_| is_old).map(|&it| self.height(it));
         let floor = heights.min().unwrap_or(Some(u32::MAX)).min(self.floor(Kinds::all()));
-        let (path, known) = (Path { sides, is_old, floor, walk: self.new_stamp() }, self.store.claims.stops.len());
+        let (path, known) =
+            (Path { sides, is_old, floor, walk: self.new_stamp() }, self.store.claims.stops.len());
         self.is_new_to(path.walk, id);
         let is_found = self.goes_on(id, path, 0);
         if is_found && self.store.claims.stops.len() > known {
@@ -450,7 +484,8 @@ impl Local<'_, '_> {
             return true;
         }
         let side = if sides.after { After } else { Before };
-        let links = tables.ports(side, id, actions[side]).and(&tables.switch(id).wiring(side).links);
+        let links =
+            tables.ports(side, id, actions[side]).and(&tables.switch(id).wiring(side).links);
         let link = links.iter().filter(|_| depth < DEEPEST).find(|&link| {
             let peer = self.peer(id, link).0;
             let site = self.site_at(peer);
@@ -458,9 +493,11 @@ impl Local<'_, '_> {
             !site.is_some_and(|it| it.contains(Kinds::INCONSISTENT))
                 && Claim::Has(sides, link).admits(tables, id, actions)
                 && self.is_new_to(path.walk, peer)
-                && (may_stop && self.stops_at(peer, path.floor) || self.goes_on(peer, path, depth + 1))
+                && (may_stop && self.stops_at(peer, path.floor)
+                    || self.goes_on(peer, path, depth + 1))
         });
-        let claim = |it| if may_end { Claim::HasOrEnds(sides, Some(it)) } else { Claim::Has(sides, it) };
+        let claim =
+            |it| if may_end { Claim::HasOrEnds(sides, Some(it)) } else { Claim::Has(sides, it) };
         link.map(|it| self.claim(id, claim(it))).is_some()
     }
 }

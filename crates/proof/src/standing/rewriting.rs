@@ -37,7 +37,8 @@ impl Proof {
                 .flat_map(|it| marks_of(tables, group, it))
                 .map(|(owner, mark)| (owner, group.source, mark))
         });
-        self.marks.loud.iter().copied().chain(rewriting)
+        let others = self.marks.loud.iter().copied().filter(|it| !matches!(it.0, Owner::Dead(_)));
+        others.chain(self.marks.dead.itemised(tables)).chain(rewriting)
     }
 
     pub(super) fn loud_marks_on(

@@ -47,7 +47,6 @@ impl Sifter<'_> {
         }
         if self.has_met_a_mark || !self.suspects.is_empty() {
             return self.only_swaps_parallel_links()
-                && !self.has_sidestepped_a_loop
                 && !self.suspects.iter().any(|it| it.kinds.contains(Kinds::LOOP));
         }
         self.is_idle_outside_marks()

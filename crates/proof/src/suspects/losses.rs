@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::rewritten::{Among, outermost};
 use super::{Effect, Sifter, Suspects};
 use crate::index::Effort;
-use crate::marks::{NEWEST_LOSSES, Owner};
+use crate::marks::{Mark, NEWEST_LOSSES, Owner};
 
 /// What may be spent on finding older losses under one touch, and on sifting one sample.
 const SAMPLING_WORK: usize = 400;
@@ -40,6 +40,18 @@ impl Sifter<'_> {
         met
     }
 
+    /// Whether the mark of a switch's dead actions, which is on a cube, may stand for some of a touch.
+    pub(super) fn meets_a_dead_route(&self, touch: &Cube, cube: &Cube, mark: &Mark) -> bool {
+        let (marks, limits) = (&self.proof.marks, &self.proof.limits);
+        let dest = cube.and(touch).and_then(|it| it.dest()).expect("it met the mark");
+        marks.loud.is_within_reach(self.tables, mark) && {
+            let meets = marks.dead.meets(self.tables, mark.switch, dest, limits.marked_routes + 2);
+            // It then needs a sweep, so a black hole is first sought among a few of the routes.
+            self.effort.spend(if meets.is_none() { Effort::MUCH } else { 1 });
+            meets.unwrap_or(true)
+        }
+    }
+
     /// A few suspects that are likely to have a black hole, with those of the step's own marks first.
     pub fn sample_of_losses(mut self) -> Vec<Suspect> {
         let (marks, touches) = (&self.proof.marks, &self.proof.touches);
@@ -52,6 +64,14 @@ impl Sifter<'_> {
                     let mut add = |_, cube: &Cube, _| older.extend(cube.and(&part));
                     match owner {
                         Owner::Summary(id) => marks.loud.summaries.expand(id, &part, &effort, add),
+                        Owner::Dead(id) => {
+                            let routes =
+                                marks.dead.routes(self.tables, id).take_while(|_| effort.spend(8));
+                            older
+                                .extend(routes.filter_map(|it| {
+                                    part.and(&self.tables.layers[it].dest.into())
+                                }));
+                        }
                         _ => add(owner, cube, mark),
                     }
                 }
