@@ -50,7 +50,7 @@ impl DeadActions {
     }
 
     /// The marks that a check of each member would have made in place of these. One may come twice.
-    pub fn itemised(&self, tables: &Tables) -> impl Iterator<Item = (Owner, Cube, Mark)> {
+    pub fn itemised<'a>(&'a self, tables: &'a Tables) -> impl Iterator<Item = (Owner, Cube, Mark)> {
         self.0.keys().flat_map(move |&switch| {
             let placeholders = tables.layers_with(switch, ActionId::PLACEHOLDER);
             let heirs = placeholders.filter(move |&it| self.acts_in(tables, switch, it));
@@ -106,9 +106,7 @@ impl Marks {
         }
         if hulls != self.dead.0[&id].hulls {
             self.dead.0[&id].hulls = hulls;
-            // The wider mark holds the old one, so none is lost.
-            let marks = self.dead_marks(id);
-            self.loud.replace(Owner::Dead(id), &marks, false, |_, _| ());
+            self.mark_dead(id);
         }
     }
 
@@ -119,17 +117,19 @@ impl Marks {
             // Some losses have gone, even if the mark stays.
             self.set(Owner::Dead(id), &[]);
             self.dead.0[&id].actions.retain(stays);
-            match self.dead.0[&id].actions.is_empty() {
-                true => drop(self.dead.0.remove(&id)),
-                false => {
-                    drop(self.loud.replace(Owner::Dead(id), &self.dead_marks(id), false, |_, _| ()))
-                }
+            if self.dead.0[&id].actions.is_empty() {
+                self.dead.0.remove(&id);
+            } else {
+                self.mark_dead(id);
             }
         }
     }
 
-    fn dead_marks(&self, switch: SwitchId) -> MarkList {
+    /// The new marks hold the old ones, so none is lost.
+    fn mark_dead(&mut self, switch: SwitchId) {
         let mark = Mark { switch, flaws: Flaws::STUCK, length: None };
-        self.dead.0[&switch].hulls.iter().map(|&it| (it.into(), mark)).collect()
+        let marks: MarkList =
+            self.dead.0[&switch].hulls.iter().map(|&it| (it.into(), mark)).collect();
+        self.loud.replace(Owner::Dead(switch), &marks, false, |_, _| ());
     }
 }
