@@ -113,6 +113,29 @@ impl Prover<'_> {
         }
     }
 
+    /// Whether a layer's uphill rules lead round a cycle.
+    pub(super) fn has_a_loop(&self, layer: LayerId) -> bool {
+        let view = View::new(self.tables, &self.routes.steers, Some(layer));
+        let members = self.tables.layers[layer].members().map(|it| it.switch());
+        let uphill = members.filter(|&it| self.is_uphill(layer, it));
+        // Each comes twice: to be entered, and to be left.
+        let mut open = Vec::from_iter(uphill.map(|it| ((it, None), false)));
+        let mut is_on_the_path = foldhash::HashMap::<Holder, bool>::default();
+        while let Some((holder @ (at, steer), is_left)) = open.pop() {
+            match is_on_the_path.get(&holder) {
+                _ if is_left => _ = is_on_the_path.insert(holder, false),
+                Some(true) => return true,
+                Some(false) => {}
+                None => {
+                    is_on_the_path.insert(holder, true);
+                    open.push((holder, true));
+                    view.visit_next(at, view.action(at, steer), |it| open.push((it, false)));
+                }
+            }
+        }
+        false
+    }
+
     fn is_uphill(&self, layer: LayerId, switch: SwitchId) -> bool {
         self.tables.layers[layer].notes.flags & flag::MARKS != 0
             && !self.routes.steers.has_any_at(switch)
