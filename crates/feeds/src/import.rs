@@ -15,7 +15,7 @@ use crate::files::{self, Dumps};
 use crate::lower::{DECAP_LINK, Directory, Lowered, Surroundings};
 use crate::lower::{claim_filters, restate_lowered};
 use crate::lower::{end_premises_of_repaired_ports, restate_inner_premises, watch_far_ends};
-use crate::{eos, frr, linux, missing, ovs, sonic};
+use crate::{eos, frr, junos, linux, missing, ovs, sonic, suzieq};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -24,6 +24,8 @@ pub enum Format {
     Eos,
     Sonic,
     Ovs,
+    Junos,
+    Suzieq,
 }
 
 pub struct Import {
@@ -122,6 +124,15 @@ fn read_devices(
     dir: &Path,
     notes: &mut BTreeSet<String>,
 ) -> anyhow::Result<Devices> {
+    let read = match format {
+        Format::Linux => linux::read,
+        Format::Frr => frr::read,
+        Format::Eos => eos::read,
+        Format::Sonic => sonic::read,
+        Format::Ovs => ovs::read,
+        Format::Junos => junos::read,
+        Format::Suzieq => return suzieq::read(dir, notes),
+    };
     let (folders, loose): (Vec<PathBuf>, Vec<PathBuf>) =
         files::list(dir)?.into_iter().partition(|it| it.is_dir());
     let mut dumps: BTreeMap<Name, Vec<PathBuf>> = BTreeMap::new();
@@ -140,6 +151,12 @@ fn read_devices(
             }
         }
     }
+    let foreign = dumps.extract_if(.., |_, it| format == Format::Junos && !junos::has_dumps(it));
+    note_some(
+        "folders have no dumps of Junos, and were passed over",
+        foreign.map(|it| it.0),
+        notes,
+    );
     ensure!(
         !dumps.is_empty(),
         "{} has no dumps; put each switch's in a folder with its name",
@@ -147,13 +164,6 @@ fn read_devices(
     );
     let read = |(name, paths): (Name, Vec<PathBuf>)| {
         let (mut device, dumps) = (Device::named(name.clone()), Dumps::of_files(paths));
-        let read = match format {
-            Format::Linux => linux::read,
-            Format::Frr => frr::read,
-            Format::Eos => eos::read,
-            Format::Sonic => sonic::read,
-            Format::Ovs => ovs::read,
-        };
         read(&mut device, &dumps)
             .and_then(|()| cabling::read_lldp(&mut device, &dumps))
             .with_context(|| format!("can't import the switch {name:?} from {}", dir.display()))?;
@@ -194,7 +204,7 @@ fn owner(format: Format, path: &Path) -> Option<Name> {
     let stem = match format {
         Format::Ovs => files::name(path).strip_suffix(".txt")?,
         Format::Sonic => files::name(path).strip_suffix(".json")?,
-        Format::Linux | Format::Frr | Format::Eos => return None,
+        Format::Linux | Format::Frr | Format::Eos | Format::Junos | Format::Suzieq => return None,
     };
     let is_a_kind = |word: &str| {
         let kinds = ["db", "appl", "config", "state", "route", "routes", "routes6", "lldp"];

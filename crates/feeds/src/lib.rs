@@ -12,6 +12,7 @@ mod files;
 mod forwarding;
 mod frr;
 mod import;
+mod junos;
 pub mod linux;
 mod listed;
 mod local;
@@ -21,6 +22,7 @@ mod ovs;
 mod policy;
 mod sonic;
 mod special_addresses;
+mod suzieq;
 
 pub use absent_vrfs::AbsentVrfs;
 pub use device::{Declarations, Device, Interface, InterfaceKind, Resolution};

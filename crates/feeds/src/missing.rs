@@ -103,6 +103,8 @@ const EOS: &[Dump] = &[
     dump(&["interfaces.json"], ALL),
     dump(&["config.txt"], ALL).assuming("they have no ACLs, policies or NAT"),
 ];
+const JUNOS: &[Dump] = &[dump(&["config.txt"], ALL)
+    .assuming("they have no firewall filters, and install every next hop")];
 const SONIC: &[Dump] = &[
     dump(&[sonic::CONFIG_DB], ALL).assuming("they have none of its ACLs"),
     dump(&[sonic::APPL_DB], ALL),
@@ -120,6 +122,8 @@ pub fn doubt(format: Format, folders: &mut [Devices], notes: &mut BTreeSet<Strin
         Format::Eos => &[EOS],
         Format::Sonic => &[SONIC],
         Format::Ovs => &[OVS],
+        Format::Junos => &[JUNOS],
+        Format::Suzieq => &[],
     };
     for dump in wanted.iter().copied().flatten() {
         let has_it = |device: &Device| dump.names.iter().any(|it| device.dumps.contains(*it));

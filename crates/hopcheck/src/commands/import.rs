@@ -22,6 +22,10 @@ enum Format {
     Sonic,
     /// Open vSwitch's flows, groups and ports
     Ovs,
+    /// Junos's JSON
+    Junos,
+    /// SuzieQ's Parquet store, of any of its platforms
+    Suzieq,
 }
 
 /// Turn dumps of real switches into network.json and base.jsonl
@@ -31,7 +35,7 @@ enum Format {
 #[derive(clap::Args)]
 pub struct Args {
     format: Format,
-    /// A folder with a folder of dumps for each switch, and perhaps a cabling file
+    /// A folder with a folder of dumps for each switch, and perhaps a cabling file. Or SuzieQ's store
     #[arg(value_name = "DIR", required = true)]
     dirs: Vec<PathBuf>,
     /// The folder to write to. An earlier run's files are replaced, unless they were edited
@@ -50,6 +54,8 @@ impl Args {
             Format::Eos => hopcheck_feeds::Format::Eos,
             Format::Sonic => hopcheck_feeds::Format::Sonic,
             Format::Ovs => hopcheck_feeds::Format::Ovs,
+            Format::Junos => hopcheck_feeds::Format::Junos,
+            Format::Suzieq => hopcheck_feeds::Format::Suzieq,
         };
         let spinner = progress::spinner("importing");
         let dirs: Vec<&Path> = self.dirs.iter().map(PathBuf::as_path).collect();
