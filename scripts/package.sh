@@ -21,7 +21,7 @@ name=hopcheck-${version##* }-$(uname -m)
 
 cd "$stage"
 install -D "$program" "$name/bin/hopcheck"
-install -D -m 644 -t "$name/lib/systemd/system" "$root/deploy/systemd/hopcheck@.service"
+install -D -m 644 -t "$name/lib/systemd/system" "$root"/deploy/systemd/*.service
 install -D -m 644 -t "$name/share/doc/hopcheck" "$root/LICENSE" "$root/deploy/cluster.toml"
 completions() { "$program" completions "$1" | install -D -m 644 /dev/stdin "$name/share/$2"; }
 completions bash bash-completion/completions/hopcheck

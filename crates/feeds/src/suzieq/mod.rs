@@ -55,7 +55,11 @@ pub fn read(dir: &Path, notes: &mut BTreeSet<String>) -> anyhow::Result<Devices>
     let described =
         polled.par_iter().map(|(name, it)| (name.clone(), interfaces::describe(name, it)));
     let mut devices: Devices = described.collect();
-    let hosts = devices.extract_if(.., |name, it| is_a_host(it, &polled[name]));
+    let routes = polled.values().flat_map(|it| &it.routes);
+    let gateways = BTreeSet::from_iter(routes.flat_map(RouteRow::routers));
+    let hosts = devices.extract_if(.., |name, it| {
+        is_a_host(it, &polled[name]) && it.addresses().all(|own| !gateways.contains(&own))
+    });
     let hosts = BTreeSet::from_iter(hosts.map(|it| it.0));
     polled.retain(|name, _| !hosts.contains(name));
     note_some("are hosts with one routed port, and were passed over", &hosts, notes);

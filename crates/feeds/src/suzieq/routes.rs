@@ -72,6 +72,12 @@ impl RouteRow {
         self.nexthop_ips.iter().filter_map(|it| gateway(it))
     }
 
+    /// Its gateways, but for a host's own address on the route to it.
+    pub fn routers(&self) -> impl Iterator<Item = IpAddr> {
+        let dst = self.prefix.parse().ok();
+        self.gateways().filter(move |&it| Some(host(it)) != dst)
+    }
+
     fn is_by_the_underlay(&self) -> bool {
         let is_default = |it: &Name| it.strip_prefix(IN_VRF) == Some(DEFAULT_VRF.as_str());
         !self.oifs.is_empty() && self.oifs.iter().all(is_default)
