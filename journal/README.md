@@ -101,6 +101,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 ## Security
 
 - [credentials](credentials.md), [revocations](revocations.md), [access-by-role](access-by-role.md): what a credential may do, and for how long.
+- [other-vendors](other-vendors.md): what SuzieQ and Junos leave out, and what `import` does about it.
 - [sign-on](sign-on.md): tokens and roles for people, and what a maintenance window holds back.
 
 ## Testing
