@@ -10,6 +10,7 @@ pub enum Key {
     Route(VrfId, Prefix),
     Port(Name),
     Local(Name),
+    Owned(Name),
     Interfaces,
     Filter(Name),
     Unmodelled(Name),
@@ -26,6 +27,7 @@ impl Key {
             Written::Route(vrf, dst) => Key::Route(vrf, dst),
             Written::Port(port) => Key::Port(port.clone()),
             Written::Local(id) => Key::Local(id.clone()),
+            Written::Owned(id) => Key::Owned(id.clone()),
             Written::Interfaces => Key::Interfaces,
             Written::Filter(id) => Key::Filter(id.clone()),
             Written::Unmodelled(id) => Key::Unmodelled(id.clone()),
@@ -52,6 +54,9 @@ impl Key {
             Key::Port(port) => Op::SetPort { up: !tables.down.contains(&port), port },
             Key::Local(id) => {
                 tables.local.get(&id).cloned().map_or(Op::DeleteLocal { id }, Op::SetLocal)
+            }
+            Key::Owned(id) => {
+                tables.owned.get(&id).cloned().map_or(Op::DeleteOwned { id }, Op::SetOwned)
             }
             Key::Interfaces => Op::SetInterfaces(tables.interfaces.clone()),
             Key::Filter(id) => {

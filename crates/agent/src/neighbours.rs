@@ -225,9 +225,14 @@ impl Neighbours {
         self.surroundings.as_ref()
     }
 
-    /// Whether this would declare a loopback or a management subnet local that was weighed before the
-    /// agent began. `import` knows which of those the network carries, and an agent doesn't.
+    /// Whether this would declare a loopback, a management subnet or an owned one that was weighed before
+    /// the agent began. `import` knows which of those the network carries, and an agent doesn't.
     pub fn has_settled(&self, op: &Op) -> bool {
+        if let Op::SetOwned(owned) = op {
+            let mut ports =
+                self.inherited.iter().filter(|it| it.vrf == *self.network.vrf_name(owned.vrf));
+            return ports.any(|it| it.addresses.iter().any(|it| it.subnet() == owned.dst));
+        }
         let Op::SetLocal(local) = op else { return false };
         let mut addresses = self.inherited.iter().flat_map(|it| &it.addresses);
         !local.is_link

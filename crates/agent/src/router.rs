@@ -236,14 +236,17 @@ impl Router {
         self.configuration.device(self.described(self.routes.prefixes()))
     }
 
-    /// The tables of [`Self::device`], and the prefixes that the router can tell to be local.
+    /// The tables of [`Self::device`], and the prefixes that the router can tell to be local or its own.
     pub fn tables(&self, device: Device, around: &Surroundings) -> (Tables, Vec<Op>) {
         let device = self.placed(device, around);
         let lowered = device.tables(around);
         self.is_interdependent.set(lowered.is_interdependent);
         self.daemon_hops.replace(lowered.daemon_hops);
         self.bypasses.replace(lowered.tables.premises.bypasses().map(|it| it.1.clone()).collect());
-        (lowered.tables, device.local_prefixes(&around.network, around.switch))
+        let mut declared = device.local_prefixes(&around.network, around.switch);
+        let connected = device.connected_subnets(&around.network, around.switch);
+        declared.extend(connected.into_iter().map(|it| Op::SetOwned(it.into())));
+        (lowered.tables, declared)
     }
 
     /// The model's routes, if the router had none but those for these prefixes.

@@ -60,10 +60,7 @@ impl<'a> Proposed<'a> {
     }
 
     fn keeps(&self, switch: SwitchId, op: &Op) -> bool {
-        let outlasts_a_clear = matches!(
-            op.written(),
-            Some(Written::Port(_) | Written::Local(_) | Written::Interfaces)
-        );
+        let outlasts_a_clear = op.written().is_some_and(Written::outlasts_a_clear);
         let is_implied = |it: &(_, Op)| it.0 == switch && it.1.written() == op.written();
         let is_written = self.written.contains(&(switch, op.written()))
             || op.writes_an_implied_key() && self.implied.iter().any(is_implied);

@@ -163,7 +163,7 @@ impl Original<'_> {
 }
 
 fn is_cleared(key: Written) -> bool {
-    !matches!(key, Written::Port(_) | Written::Local(_) | Written::Interfaces)
+    !key.outlasts_a_clear()
 }
 
 /// There are none if the step isn't what has its `seq`s, and it is then refused as any repeat is.

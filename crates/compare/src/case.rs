@@ -3,7 +3,7 @@
 use anyhow::{Context, anyhow};
 use hopcheck_model::input::Input;
 use hopcheck_model::json::{self, Json};
-use hopcheck_model::{Change, Intent, Key, Network, Step};
+use hopcheck_model::{Change, Intent, Key, Network, Op, Step};
 use hopcheck_oracle::Oracle;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -83,6 +83,11 @@ impl Case {
             std::fs::write(folder.join(name), text).with_context(|| format!("writing {name}"))?;
         }
         Ok(())
+    }
+
+    pub fn has_owners(&self) -> bool {
+        let changes = self.base.iter().chain(self.turns.iter().flat_map(|it| &it.step.changes));
+        changes.flat_map(|it| &it.ops).any(|it| matches!(it, Op::SetOwned(_)))
     }
 
     /// The step that installs the case's intents, if it has any.

@@ -188,3 +188,14 @@ fn stanfords_acl_trace_gets_the_same_answers() {
     }
     assert!(unsafe_count > 100);
 }
+
+#[test]
+fn subnets_with_owners_get_the_same_answers() {
+    let owners = Features { owners: true, no_intents: true, ..Features::default() };
+    let plain = Features { no_rewrites: true, ..owners };
+    let mixed = Features { no_intents: false, ..owners };
+    for features in [owners, plain, mixed, Features { tiers: true, ..plain }] {
+        let tally = compare_seeds(0..80, features).unwrap_or_else(|failure| panic!("{failure}"));
+        assert!(features.tiers || tally.get("new: intent") > 20, "{tally}");
+    }
+}

@@ -32,6 +32,7 @@ pub(crate) fn blame_along(
         Op::DeleteFilter { id } => had_filter(switch, id),
         Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => false,
         Op::SetLocal(_) | Op::DeleteLocal { .. } | Op::SetInterfaces(_) => false,
+        Op::SetOwned(_) | Op::DeleteOwned { .. } => false,
         Op::SetPremise(_) | Op::DeletePremise { .. } => false,
         Op::SetGroup { .. } | Op::DeleteGroup { .. } | Op::SetPort { .. } | Op::Clear => true,
     };
@@ -58,6 +59,8 @@ fn changes_paths(op: &Op) -> bool {
             | Op::DeleteUnmodelled { .. }
             | Op::SetLocal(_)
             | Op::DeleteLocal { .. }
+            | Op::SetOwned(_)
+            | Op::DeleteOwned { .. }
             | Op::SetPremise(_)
             | Op::DeletePremise { .. }
             | Op::SetInterfaces(_)
@@ -87,6 +90,8 @@ fn describe(op: &Op) -> String {
         | Op::DeleteUnmodelled { .. }
         | Op::SetLocal(_)
         | Op::DeleteLocal { .. }
+        | Op::SetOwned(_)
+        | Op::DeleteOwned { .. }
         | Op::SetPremise(_)
         | Op::DeletePremise { .. }
         | Op::SetInterfaces(_) => unreachable!("these change no path"),

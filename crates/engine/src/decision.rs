@@ -89,7 +89,9 @@ impl Odometer {
     /// For the one step that the walker has judged since.
     pub(crate) fn decided(self, plane: &Plane, walker: &Walker, judgement: Judgement) -> Decided {
         let now = Self::of(walker);
-        let is_plain = judgement.is_safe() && !plane.unmodelled.have_changed();
+        let is_plain = judgement.is_safe()
+            && !plane.unmodelled.have_changed()
+            && !plane.intents.owned.may_matter(plane);
         let stirred = plane.suspects().stirred.as_ref().filter(|_| is_plain);
         Decided {
             stirred: stirred.map(|all| all.iter().map(|it| (it.vrf, it.prefix)).collect()),

@@ -35,6 +35,9 @@ impl Engine {
         for (switch, local) in plane.local.iter() {
             reader.take(switch, &Op::SetLocal(local.clone().into()));
         }
+        for (switch, owned) in plane.intents.owned.declared.iter() {
+            reader.take(switch, &Op::SetOwned(owned.clone()));
+        }
         let mut actions = HashMap::default();
         for (dest, layer) in tables.layers.iter().filter(|(it, _)| scope.touches(it.vrf, it.prefix))
         {

@@ -22,7 +22,9 @@ pub(crate) fn meets(plane: &Plane) -> Areas {
 
 /// True only if the open step is [idle](crate::Engine::stirs).
 pub(crate) fn is_idle(plane: &Plane) -> bool {
-    plane.suspects().is_idle && !plane.unmodelled.have_changed()
+    plane.suspects().is_idle
+        && !plane.unmodelled.have_changed()
+        && !plane.intents.owned.may_matter(plane)
 }
 
 impl Plane {

@@ -48,7 +48,9 @@ impl Engine {
             let (starts, switches) = (Starts::of(plane, blind), plane.network().switch_slots());
             let areas = areas(plane);
             let classes = || areas.iter().flat_map(|area| area.classes(plane));
-            if classes().nth(MOST_WORK / switches.max(1)).is_some() {
+            if classes().nth(MOST_WORK / switches.max(1)).is_some()
+                || plane.intents.owned.may_matter(plane)
+            {
                 return None;
             }
             let mut left_out = HashSet::default();

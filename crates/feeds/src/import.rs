@@ -69,13 +69,17 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     let mut base = states.next().context("no folder was given")?;
     let unannounced = crate::local::declare(&dumps[0], &network, &mut base);
     crate::local::declare_containers(&dumps[0], &network, None, &mut base);
+    crate::owners::declare(&dumps[0], &network, &mut base);
     let (mut last, mut seqs, mut changes) = (base.clone(), BTreeMap::new(), Vec::new());
     let mut step_sizes = Vec::new();
     for (mut state, devices) in states.zip(&dumps[1..]) {
         let earlier = changes.len();
         ensure!(state.keys().eq(last.keys()), "the folders must have dumps of the same switches");
         crate::local::declare_containers(devices, &network, Some(&last), &mut state);
+        crate::owners::declare(devices, &network, &mut state);
         for (switch, tables) in &mut state {
+            // A subnet that has gone may be an outage.
+            tables.owned.extend(last[switch].owned.clone());
             tables.local.extend(last[switch].local.clone().into_iter().filter(|it| !it.1.is_link));
             // Only links: any other subnet that a later dump shows as unannounced may be an outage.
             let own = devices[network.switch_name(*switch)].local_prefixes(&network, *switch);

@@ -18,6 +18,7 @@ mod local;
 mod lower;
 mod missing;
 mod ovs;
+mod owners;
 mod policy;
 mod sonic;
 mod special_addresses;

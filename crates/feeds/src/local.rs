@@ -214,7 +214,7 @@ struct Holders {
     is_announced: bool,
 }
 
-fn ends_here(action: &Action, network: &Network, switch: SwitchId) -> bool {
+pub(crate) fn ends_here(action: &Action, network: &Network, switch: SwitchId) -> bool {
     let is_edge = |port| network.switch(switch).ports.get(port) == Some(&Port::Edge);
     match action {
         Action::Ports(ports) => !ports.is_empty() && ports.iter().all(is_edge),

@@ -20,6 +20,7 @@ pub(crate) fn vrfs_of(op: &Op) -> impl Iterator<Item = VrfId> {
         Op::SetFilter(filter) => filter.matching.vrf,
         Op::SetUnmodelled(rule) => rule.matching.vrf,
         Op::SetLocal(local) => Some(local.vrf),
+        Op::SetOwned(owned) => Some(owned.vrf),
         Op::SetPremise(premise) => premise.claim.vrf(),
         _ => op.route().map(|(vrf, _)| vrf),
     };

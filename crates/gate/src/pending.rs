@@ -96,12 +96,12 @@ enum Cause {
 }
 
 impl Key {
-    /// A local prefix is only declared, so nothing has to install it.
+    /// A local prefix or an owned subnet is only declared, so nothing has to install it.
     fn of(op: &Op) -> Option<Self> {
         Some(match op.written() {
             Some(Written::Route(vrf, dst)) => Self::Route(vrf, dst),
             Some(Written::Port(port)) => Self::Port(port.clone()),
-            Some(Written::Local(_)) => return None,
+            Some(Written::Local(_) | Written::Owned(_)) => return None,
             Some(_) => Self::Filters,
             None => Self::Everything,
         })

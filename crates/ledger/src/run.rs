@@ -29,11 +29,12 @@ pub(crate) enum Table {
     Local,
     Interfaces,
     Premises,
+    Owned,
 }
 
 impl Table {
     pub fn outlasts_a_clear(self) -> bool {
-        matches!(self, Table::Ports | Table::Local | Table::Interfaces)
+        matches!(self, Table::Ports | Table::Local | Table::Interfaces | Table::Owned)
     }
 }
 
@@ -63,6 +64,8 @@ impl<'a> Named<'a> {
             Op::SetInterfaces(all) => (Table::Interfaces, &WHOLE_LIST, all.is_empty()),
             Op::SetPremise(premise) => (Table::Premises, &premise.id, false),
             Op::DeletePremise { id } => (Table::Premises, id, true),
+            Op::SetOwned(owned) => (Table::Owned, &owned.id, false),
+            Op::DeleteOwned { id } => (Table::Owned, id, true),
             Op::SetRoute { .. } | Op::DeleteRoute { .. } | Op::Clear => return None,
         };
         Some(Self { table, name, removes })

@@ -12,6 +12,9 @@ pub enum Must {
     Avoid,
     Agree,
     Spread,
+    /// No path is delivered outside `to`. Only [built-in intents](Intent::of_owners) have it.
+    #[serde(skip_deserializing)]
+    Own,
 }
 
 /// Places stay patterns, so an intent follows the network's edits.

@@ -87,7 +87,7 @@ pub enum Op {
         up: bool,
     },
     /// Removes the switch's routes, filters, groups, unmodelled rules and premises. Port states,
-    /// local prefixes and interfaces stay.
+    /// local prefixes, owned subnets and interfaces stay.
     Clear,
     SetUnmodelled(Arc<Unmodelled>),
     DeleteUnmodelled {
@@ -103,6 +103,10 @@ pub enum Op {
     DeletePremise {
         id: Name,
     },
+    SetOwned(Arc<crate::Owned>),
+    DeleteOwned {
+        id: Name,
+    },
 }
 
 /// The key that an operation sets or deletes on its switch. Digests of these are stored.
@@ -116,10 +120,20 @@ pub enum Written<'a> {
     Local(&'a Name),
     Interfaces,
     Premise(&'a Name),
+    Owned(&'a Name),
+}
+
+impl Written<'_> {
+    pub fn outlasts_a_clear(self) -> bool {
+        matches!(
+            self,
+            Written::Port(_) | Written::Local(_) | Written::Interfaces | Written::Owned(_)
+        )
+    }
 }
 
 impl Op {
-    /// `None` for `clear`, which writes every key but the ports, local prefixes and interfaces.
+    /// `None` for `clear`, which writes every key but those that [outlast it](Written::outlasts_a_clear).
     pub fn written(&self) -> Option<Written<'_>> {
         Some(match self {
             Op::SetRoute { vrf, dst, .. } | Op::DeleteRoute { vrf, dst } => {
@@ -136,6 +150,8 @@ impl Op {
             Op::SetInterfaces(_) => Written::Interfaces,
             Op::SetPremise(premise) => Written::Premise(&premise.id),
             Op::DeletePremise { id } => Written::Premise(id),
+            Op::SetOwned(owned) => Written::Owned(&owned.id),
+            Op::DeleteOwned { id } => Written::Owned(id),
             Op::Clear => return None,
         })
     }

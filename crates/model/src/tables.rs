@@ -1,7 +1,9 @@
 //! One switch's tables, stored plainly. The engine has its own compact form.
 
 use crate::Premises;
-use crate::{Action, Filter, Interface, Local, Name, Op, PortSet, Prefix, Unmodelled, VrfId};
+use crate::{
+    Action, Filter, Interface, Local, Name, Op, Owned, PortSet, Prefix, Unmodelled, VrfId,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -13,6 +15,7 @@ pub struct Tables {
     pub unmodelled: BTreeMap<Name, Arc<Unmodelled>>,
     pub down: BTreeSet<Name>,
     pub local: BTreeMap<Name, Arc<Local>>,
+    pub owned: BTreeMap<Name, Arc<Owned>>,
     pub interfaces: Arc<[Interface]>,
     pub premises: Premises,
 }
@@ -35,12 +38,14 @@ impl Tables {
             Op::SetPort { port, up: false } => _ = self.down.insert(port),
             Op::SetLocal(local) => drop(self.local.insert(local.id.clone(), local)),
             Op::DeleteLocal { id } => drop(self.local.remove(&id)),
+            Op::SetOwned(owned) => drop(self.owned.insert(owned.id.clone(), owned)),
+            Op::DeleteOwned { id } => drop(self.owned.remove(&id)),
             Op::SetInterfaces(all) => self.interfaces = all,
             Op::SetPremise(it) => _ = self.premises.put(&it.id, Some(&it)),
             Op::DeletePremise { id } => _ = self.premises.put(&id, None),
             Op::Clear => {
-                let Tables { down, local, interfaces, .. } = std::mem::take(self);
-                *self = Tables { down, local, interfaces, ..Tables::default() }
+                let Tables { down, local, owned, interfaces, .. } = std::mem::take(self);
+                *self = Tables { down, local, owned, interfaces, ..Tables::default() }
             }
         }
     }
@@ -79,6 +84,10 @@ impl Tables {
         ops.extend(
             differences(&self.local, &target.local)
                 .map(|(id, local)| local.map_or(Op::DeleteLocal { id }, Op::SetLocal)),
+        );
+        ops.extend(
+            differences(&self.owned, &target.owned)
+                .map(|(id, owned)| owned.map_or(Op::DeleteOwned { id }, Op::SetOwned)),
         );
         ops.extend(
             differences(self.premises.by_id(), target.premises.by_id())

@@ -159,6 +159,7 @@ pub(crate) fn touched(before: &Cut, after: &Cut, step: &Step) -> (Scope, Match) 
                 matches.extend((is_used(before) && is_used(after)).then_some(Match::ANY));
             }
             Op::SetPremise(_) | Op::DeletePremise { .. } => {}
+            Op::SetOwned(_) | Op::DeleteOwned { .. } => {}
             Op::SetLocal(_) | Op::DeleteLocal { .. } | Op::SetInterfaces(_) => {}
             Op::SetPort { .. } | Op::Clear => matches.push(Match::ANY),
             Op::SetUnmodelled(_) | Op::DeleteUnmodelled { .. } => {}

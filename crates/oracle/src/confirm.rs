@@ -45,8 +45,8 @@ pub(crate) fn confirm(
         let wrong = |(hop, problem)| FalseWitness::Hop { path: index + 1, hop: hop + 1, problem };
         paths.push(walk(cut, &mut hops, &header, path).map_err(wrong)?);
     }
-    let intents = &question.before.unwrap_or(cut).intents;
-    let intent = intents.iter().find(|it| Some(&it.id) == witness.intent.as_ref());
+    let intent = question.intent(witness.intent.as_ref(), &header);
+    let intent = intent.as_ref();
     let mut findings = known.entry(header).or_insert_with(|| question.for_header(&header)).clone();
     findings.retain(|it| (it.kind, it.intent.as_ref()) == witness.topic());
     let count = findings.len();
@@ -189,7 +189,7 @@ fn breaks(places: Places, site: &Site, paths: &[Walked]) -> bool {
         }
         (_, [one]) if !one.starts_at(site) => false,
         (Must::Reach, [one]) => !one.arrives(places),
-        (Must::NotReach, [one]) => one.arrives(places),
+        (Must::NotReach | Must::Own, [one]) => one.arrives(places),
         (Must::Pass, [one]) => one.arrives(places) && !visits(one),
         (Must::Avoid, [one]) => visits(one),
         (Must::Spread, [_]) => true,

@@ -2,7 +2,7 @@
 
 use crate::table::Table;
 use hopcheck_model::{Change, Fields, Intent, Key, Name, Network, Op, Step, SwitchId, VrfId};
-use hopcheck_model::{DoubtedExits, Hook, Match, Port, Prefix, Premises, Unmodelled};
+use hopcheck_model::{DoubtedExits, Hook, Match, Owners, Port, Prefix, Premises, Unmodelled};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ pub(crate) struct Cut {
     pub network: Arc<Network>,
     pub tables: Vec<Arc<Table>>,
     pub intents: Arc<[Intent]>,
+    pub owners: Arc<Owners>,
     pub rewrites: Rewrites,
 }
 
@@ -46,7 +47,17 @@ impl Rewrites {
 impl Cut {
     pub fn new(network: Arc<Network>) -> Cut {
         let tables = vec![Arc::default(); network.switch_slots()];
-        Cut { network, tables, intents: Arc::default(), rewrites: Rewrites::default() }
+        Cut {
+            network,
+            tables,
+            intents: Arc::default(),
+            owners: Arc::default(),
+            rewrites: Rewrites::default(),
+        }
+    }
+
+    pub fn has_intents(&self) -> bool {
+        !self.intents.is_empty() || !self.owners.is_empty()
     }
 
     pub fn exits(&self, switch: SwitchId) -> DoubtedExits {
@@ -152,14 +163,23 @@ impl Cut {
 
     pub fn apply_ops(&mut self, switch: SwitchId, ops: &[Op]) {
         Arc::make_mut(&mut self.tables[switch.index()]).apply(ops);
+        self.note(switch, ops);
+    }
+
+    fn note(&mut self, switch: SwitchId, ops: &[Op]) {
         self.rewrites.note(ops);
+        for op in ops {
+            if self.owners.is_changed_by(switch, op) {
+                Arc::make_mut(&mut self.owners).apply(switch, op);
+            }
+        }
     }
 
     /// Applies each switch's changes in their order, and different switches' on all cores.
     pub fn apply_all(&mut self, changes: Vec<Change>) {
         let mut by_switch = vec![Vec::new(); self.tables.len()];
         for change in changes {
-            self.rewrites.note(&change.ops);
+            self.note(change.switch, &change.ops);
             by_switch[change.switch.index()].push(change.ops);
         }
         self.tables.par_iter_mut().zip(by_switch).with_max_len(1).for_each(|(table, lines)| {

@@ -8,7 +8,8 @@ use crate::graph::Graph;
 use crate::hop::{Layer, Stack};
 use crate::sets::Sets;
 use foldhash::HashMap;
-use hopcheck_model::{Expect, Header, Kind, Name};
+use hopcheck_model::{Expect, Header, Intent, Key, KeyRange, Kind, Name, Prefix};
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Asks for the findings at `after` that `before` lacks or, with no `before`, for all that stand.
@@ -40,10 +41,28 @@ impl<'a> Question<'a> {
         Question { before, after }
     }
 
+    /// The declared ones, and the built-in ones for these destinations. A step's own intents take effect
+    /// after it has been judged.
+    pub fn intents(&self, KeyRange { first, last }: KeyRange) -> Cow<'a, [Intent]> {
+        let cuts = [self.before.unwrap_or(self.after), self.after];
+        let length = (first.dst ^ last.dst).leading_zeros().min(first.family.width().into());
+        let around = Prefix::new(first.family, first.dst, length as u8);
+        let subnets = self.after.owners.overlapping((first.vrf, around));
+        let sides = cuts.map(|it| (&*it.owners, &*it.network));
+        let mut all = Cow::from(&*cuts[0].intents);
+        subnets.filter_map(|it| Intent::of_owners(sides, it)).for_each(|it| all.to_mut().push(it));
+        all
+    }
+
+    /// The one that a finding of this header names.
+    pub fn intent(&self, id: Option<&Name>, header: &Header) -> Option<Intent> {
+        let (id, key) = (id?, Key::of(header));
+        self.intents(KeyRange { first: key, last: key }).iter().find(|it| it.id == *id).cloned()
+    }
+
     /// Each finding with the headers for which it is asked for. A set may yet prove empty.
     fn findings(&self, sets: &mut Sets, first: Stack) -> Vec<(Finding, Bdd)> {
-        // A step's own intents take effect after it has been judged.
-        let intents = &self.before.unwrap_or(self.after).intents;
+        let intents = &self.intents(sets.block.range);
         let is_audit = self.before.is_none();
         let mut of = |cut| findings(&Graph::new(cut, sets, first.clone()), sets, intents, is_audit);
         let (before, after) = (self.before.map(&mut of), of(self.after));
@@ -76,7 +95,8 @@ impl<'a> Question<'a> {
     pub fn all_for_header(&self, header: &Header) -> Vec<Finding> {
         let sets = &mut Sets::of_one(header);
         let graph = Graph::new(self.after, sets, [Layer::constant(header)].into());
-        findings(&graph, sets, &self.after.intents, false).all.into_iter().map(|it| it.0).collect()
+        let intents = Question::new(None, self.after).intents(sets.block.range);
+        findings(&graph, sets, &intents, false).all.into_iter().map(|it| it.0).collect()
     }
 
     /// The findings that `keep` accepts, each with one of its headers.

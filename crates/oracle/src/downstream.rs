@@ -11,6 +11,7 @@
 
 use crate::bdd::Bdd;
 use crate::cut::Cut;
+use crate::decide::Question;
 use crate::exact::Exact;
 use crate::findings::{Finding, findings};
 use crate::graph::{Graph, NodeId, Start};
@@ -80,7 +81,7 @@ impl<'a> Downstream<'a> {
         });
         let all = step.changes.iter().map(|change| change.switch).chain(peers);
         let changed = all.filter(|&switch| network.has_switch(switch)).collect();
-        let is_plain = !rewrites.any || (!rewrites.beyond_tunnels && cuts[0].intents.is_empty());
+        let is_plain = !rewrites.any || (!rewrites.beyond_tunnels && !cuts[0].has_intents());
         (step.edits.is_empty() && is_plain).then_some(Downstream { cuts, changed, known })
     }
 
@@ -91,8 +92,8 @@ impl<'a> Downstream<'a> {
         let headers = sets.any(altered.iter().map(|it| it.headers));
         let headers = sets.whole_slices(headers);
         let (block, tunnels) = (sets.block, self.tunnel_headers(sets));
-        let intents: Vec<_> =
-            self.cuts[0].intents.iter().filter(|it| block.may_meet(&it.matching)).collect();
+        let intents = Question::new(Some(self.cuts[0]), self.cuts[1]).intents(block.range);
+        let intents: Vec<_> = intents.iter().filter(|it| block.may_meet(&it.matching)).collect();
         let explore = |cut, sets: &mut Sets| {
             let states = altered.iter().map(|it| it.state.clone());
             let (graph, nodes) = Graph::from(cut, sets, states, headers);

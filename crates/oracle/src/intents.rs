@@ -3,8 +3,9 @@
 use crate::bdd::Bdd;
 use crate::findings::{Finding, Site};
 use crate::graph::{Graph, NodeId, PerNode, Start};
+use crate::hop::{Move, State};
 use crate::sets::Sets;
-use hopcheck_model::{End, Intent, Kind, Must, Network, Place, Row, SwitchId};
+use hopcheck_model::{Action, End, Intent, Kind, Must, Network, Place, Rewrite, Row, SwitchId};
 use std::collections::BTreeMap;
 
 /// An intent's places, in a network.
@@ -25,8 +26,18 @@ impl Places<'_> {
         start.is_entry && self.picks(start.switch, start.port.map(|port| port.as_str()))
     }
 
+    /// For a subnet with owners, whether it is delivered elsewhere.
     pub fn arrives(&self, switch: SwitchId, end: End, out: Option<&str>) -> bool {
-        end == End::Delivered && self.among(self.1.to.as_deref(), switch, out)
+        end == End::Delivered
+            && self.among(self.1.to.as_deref(), switch, out) != (self.1.must == Must::Own)
+    }
+
+    /// For a subnet with owners: whether a move delivers one of its packets elsewhere.
+    pub fn misdelivers(&self, state: &State, step: &Move<NodeId>) -> bool {
+        let is_of_the_first = |it: &&Rewrite| state.stack.len() == 1 + usize::from(it.decap);
+        let last = step.action.and_then(Action::rewrite).filter(is_of_the_first);
+        step.to.is_err_and(|end| self.arrives(state.switch, end, step.out))
+            && self.1.still_holds(last.and_then(|it| it.set.dst).or(state.stack[0].fields.dst))
     }
 
     pub fn is_via(&self, switch: SwitchId) -> bool {
@@ -50,6 +61,13 @@ pub(crate) fn rests_on(graph: &Graph, sets: &mut Sets, places: Places) -> Vec<Pe
             vec![fails.collect(), graph.leading_to(sets, &arriving)]
         }
         Must::NotReach | Must::Agree => vec![graph.leading_to(sets, &arriving)],
+        Must::Own => {
+            let here = Vec::from_iter(graph.nodes.iter().map(|node| {
+                let moves = node.moves.iter().filter(|it| places.misdelivers(&node.state, it));
+                sets.any(moves.map(|it| it.when))
+            }));
+            vec![graph.leading_to(sets, &here)]
+        }
         Must::Pass => {
             vec![graph.leading_through(sets, &arriving, |state| !places.is_via(state.switch))]
         }
@@ -90,7 +108,7 @@ pub(crate) fn findings(
             }
             paths.swap_remove(0)
         }
-        Must::NotReach | Must::Pass | Must::Avoid => paths.swap_remove(0),
+        Must::NotReach | Must::Own | Must::Pass | Must::Avoid => paths.swap_remove(0),
         Must::Agree => {
             let from_some = sets.any(entries.iter().map(|entry| paths[0][entry.node]));
             paths[0].iter().map(|&arrives| sets.minus(from_some, arrives)).collect()

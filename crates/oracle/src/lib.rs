@@ -169,7 +169,7 @@ impl Oracle {
         most_blocks: usize,
     ) -> Result<Vec<Kind>, Vec<Kind>> {
         let (cuts, scope) = ([&self.cut, &self.after(step)], &Scope::everything());
-        let is_possible = |kind| kind != Kind::Intent || !self.cut.intents.is_empty();
+        let is_possible = |kind| kind != Kind::Intent || self.cut.has_intents();
         let all = [Kind::Loop, Kind::BlackHole, Kind::Inconsistent, Kind::Intent];
         if all.into_iter().all(|kind| known.contains(&kind) || !is_possible(kind)) {
             return Ok(Vec::new());
@@ -256,7 +256,8 @@ impl Oracle {
     /// `None` if that is too complex.
     pub fn findings_from(&self, header: &Header, switches: &[SwitchId]) -> Option<Vec<Finding>> {
         self.downstream(header, switches, |graph, sets| {
-            let found = findings::findings(graph, sets, &self.cut.intents, false);
+            let intents = self.now().intents(sets.block.range);
+            let found = findings::findings(graph, sets, &intents, false);
             found.all.into_iter().map(|(finding, _)| finding).collect()
         })
     }

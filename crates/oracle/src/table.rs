@@ -66,6 +66,7 @@ impl Table {
                 }
                 Op::SetLocal(local) => drop(self.local.insert(local.id.clone(), local.clone())),
                 Op::DeleteLocal { id } => drop(self.local.remove(id)),
+                Op::SetOwned(_) | Op::DeleteOwned { .. } => {}
                 Op::SetInterfaces(all) => self.interfaces = all.clone(),
                 Op::SetPremise(it) => _ = Arc::make_mut(&mut self.premises).put(&it.id, Some(it)),
                 Op::DeletePremise { id } => _ = Arc::make_mut(&mut self.premises).put(id, None),

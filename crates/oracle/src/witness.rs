@@ -2,6 +2,7 @@
 
 use crate::bdd::Bdd;
 use crate::cut::Cut;
+use crate::decide::Question;
 use crate::findings::{Finding, Site};
 use crate::graph::{Graph, NodeId, PerNode, Start};
 use crate::hop::{Arrival, Layer, Move, State};
@@ -27,8 +28,8 @@ pub(crate) fn witness(
     let graph = Graph::new(cut, &mut sets, [Layer::constant(header)].into());
     let search = Search { looping: graph.looping(&mut sets), graph: &graph, header };
     (!sets.meter.has_run_out()).then_some(())?;
-    let intent = intents.intents.iter().find(|it| Some(&it.id) == finding.intent.as_ref());
-    let paths = match intent {
+    let intent = Question::new(Some(intents), cut).intent(finding.intent.as_ref(), header);
+    let paths = match &intent {
         Some(intent) => search.against(Places(&cut.network, intent), &finding.site),
         None => search.of_kind(finding.kind, &finding.site, &mut sets),
     };
@@ -91,6 +92,9 @@ impl Search<'_> {
                 vec![astray.unwrap_or_else(any_path)]
             }
             Must::NotReach => vec![self.to_end([start], arrives)?],
+            Must::Own => vec![self.to_goal(vec![start], &Plan::default(), |node, step| {
+                places.misdelivers(&self.graph.nodes[node].state, step)
+            })?],
             Must::Pass => {
                 let open = |node| !places.is_via(switch_of(node));
                 let (_, plan) = self.plan([start.node], open, |node, step| {

@@ -130,9 +130,11 @@ pub(crate) fn id_of(op: &Op) -> Option<&Name> {
         Op::SetFilter(filter) => Some(&filter.id),
         Op::SetUnmodelled(rule) => Some(&rule.id),
         Op::SetLocal(local) => Some(&local.id),
+        Op::SetOwned(owned) => Some(&owned.id),
         Op::SetPremise(premise) => Some(&premise.id),
         Op::SetGroup { id, .. }
         | Op::DeletePremise { id }
+        | Op::DeleteOwned { id }
         | Op::DeleteLocal { id }
         | Op::DeleteGroup { id }
         | Op::DeleteFilter { id }

@@ -89,9 +89,9 @@ impl Mirror {
         }
         let is_an_inverse = change.meta.as_ref().and_then(UndoNote::of).is_some();
         let mut has_one_already = false;
-        // A local prefix is only ever declared, so no router shows one.
+        // A local prefix or an owned subnet is only ever declared, so no router shows one.
         let keyed = ops.iter().filter_map(|op| Some((Key::of(op)?, op)));
-        for (key, op) in keyed.filter(|it| !matches!(it.0, Key::Local(_))) {
+        for (key, op) in keyed.filter(|it| !matches!(it.0, Key::Local(_) | Key::Owned(_))) {
             if is_an_inverse && change.time_us.is_none() {
                 self.pending.note_replaced(&key, now_us);
             }

@@ -404,6 +404,8 @@ impl Observer {
         hopcheck_feeds::claim_filters(&mut tables);
         // A link that is shut loses its IPv6 addresses, and they must stay a link's.
         (tables.local, tables.interfaces) = (self.tables.local.clone(), interfaces);
+        // A subnet that has gone may be an outage.
+        tables.owned = self.tables.owned.clone();
         local.iter().filter(|op| !neighbours.has_settled(op)).for_each(|op| tables.apply(op));
         // Those that `import` or an earlier agent declared are in neither of these tables.
         let mut removals = neighbours.take_removals();

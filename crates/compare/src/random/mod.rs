@@ -14,6 +14,7 @@ mod large;
 mod local;
 mod marks;
 mod nested;
+mod owners;
 mod rewrites;
 mod rollouts;
 mod routed;
@@ -68,6 +69,9 @@ pub struct Features {
     /// Declare local prefixes, also for addresses that other switches deliver
     #[arg(long)]
     pub local: bool,
+    /// Have switches declare subnets as their own
+    #[arg(long)]
+    pub owners: bool,
     /// Use 200 to 500 switches and hundreds of prefixes, and the engine's settings in service
     #[arg(long, conflicts_with_all = ["tiers", "handovers", "tenants"])]
     pub large: bool,
@@ -191,6 +195,9 @@ pub fn random_case(seed: u64, features: Features) -> Case {
     let mut case = Case { network, base, intents, turns, cuts, low_thresholds: draw.rng.random() };
     if features.marks {
         draw.add_marks(&mut case);
+    }
+    if features.owners {
+        owners::declare(&mut case, seed);
     }
     if features.local {
         local::declare(&mut case, seed);

@@ -50,7 +50,8 @@ impl Engine {
         self.across_within(step, scope, |plane, walker| {
             let areas = areas(plane);
             let classes = || areas.iter().flat_map(|area| area.classes(plane));
-            classes().nth(most_classes).is_none()
+            !plane.intents.owned.may_matter(plane)
+                && classes().nth(most_classes).is_none()
                 && classes()
                     .filter(|class| !plane.rewrites.meets(class.dest))
                     .all(|class| is_idle(walker, &class) && !walker.has_given_up())

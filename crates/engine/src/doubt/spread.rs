@@ -39,7 +39,9 @@ impl Engine {
 
     /// Likewise, if a rewritten packet is taken for one of the headers that it is given.
     pub fn spread_apart_from_rewrites(&self, step: &Step, undo: &Step) -> Spread {
-        if !step.edits.is_empty() || step.intents.is_some() {
+        let owners = &self.plane.intents.owned.declared;
+        let declares = step.ops().any(|(switch, op)| owners.is_changed_by(switch, op));
+        if !step.edits.is_empty() || step.intents.is_some() || declares {
             return Spread::Everything;
         }
         // An edit of one piece by hand puts the rule's others in doubt, until it is written again.

@@ -24,7 +24,7 @@ pub(crate) fn broken_for_blind(
     // `spread` looks no further than a switch's own ports.
     let is_far_reaching = |must| must != Must::Spread;
     if altered.iter().any(|it| !it.tunnelled.is_empty())
-        && intents.declared.iter().any(|it| is_far_reaching(it.must))
+        && intents.iter().any(|it| is_far_reaching(it.must))
     {
         // Any intent's packets may be inside.
         let tunnelled = Vec::from_iter(altered.iter().map(|it| (it.state, it.tunnelled)));

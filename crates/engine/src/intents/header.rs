@@ -1,6 +1,6 @@
 //! The intents that one header breaks, and from how many entries.
 
-use hopcheck_model::{Blast, Fault, Header, Must, Name, Row};
+use hopcheck_model::{Blast, Fault, Header, Intent, Must, Name, Row};
 
 use super::findings::{Case, Sought};
 use super::spread;
@@ -48,7 +48,16 @@ pub(crate) fn blast(
         let after = Some(view.ingress(entry.switch, entry.arrival.as_ref()));
         (entry, Sided { before: None, after })
     };
-    let (_, rows) = case.side(walker, Side::After, &picked.map(with_ingress).collect::<Vec<_>>());
+    let entries = Vec::from_iter(picked.map(with_ingress));
+    let (_, mut rows) = case.side(walker, Side::After, &entries);
+    if watched.intent.must == Must::Own {
+        // Those that reach no owner either are cut off.
+        let intent = Intent { must: Must::Reach, ..watched.intent.clone() };
+        let watched = &Watched { intent, ..watched.clone() };
+        let (_, mut more) = Case { watched, ..case }.side(walker, Side::After, &entries);
+        more.retain(|&((row, place), _)| row == Row::CutsOff && !rows[place].1.is_empty());
+        rows.extend(more);
+    }
     let count =
         |row| rows.iter().filter(|((own, _), set)| *own == row && !set.is_empty()).count() as u64;
     let cut_off = count(if watched.intent.must == Must::Agree { Row::From } else { Row::CutsOff });

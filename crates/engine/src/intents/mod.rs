@@ -3,6 +3,7 @@
 //! | module | job |
 //! |---|---|
 //! | `watched`, `set` | the intents that bear on the shard, indexed by prefix |
+//! | `owned` | the built-in ones, and which of them could be broken at all |
 //! | `places` | which switches and ports an intent's patterns pick |
 //! | `paths` | what the paths from each vertex of a class mean to one intent |
 //! | `findings` | an intent's findings in one class, standing or new |
@@ -19,6 +20,7 @@ mod blind;
 mod findings;
 mod header;
 mod listed;
+mod owned;
 mod paths;
 mod places;
 mod range;
@@ -39,6 +41,7 @@ pub(crate) use search::{judge, surely_broken};
 pub(crate) use set::Intents;
 pub(crate) use standing::{audit, cause_of};
 
+use self::owned::OwnedSubnets;
 use crate::store::{Plane, Side};
 use crate::walk::{EcmpSets, Walker};
 use crate::{Audit, Engine};
@@ -52,8 +55,22 @@ impl Engine {
     }
 }
 
+/// Call it once loading has ended.
+pub(crate) fn begin(plane: &mut Plane) {
+    with_owned(plane, OwnedSubnets::begin);
+}
+
+#[inline]
+fn with_owned(plane: &mut Plane, act: impl FnOnce(&mut OwnedSubnets, &Plane)) {
+    if let Some(mut owned) = plane.intents.owned.take_if_used() {
+        act(&mut owned, plane);
+        plane.intents.owned = owned;
+    }
+}
+
 /// Call it once a step is open.
 pub(crate) fn open(plane: &mut Plane, ecmp_sets: &mut EcmpSets) {
+    with_owned(plane, OwnedSubnets::open);
     if plane.intents.declared.is_empty() {
         return;
     }
@@ -73,11 +90,12 @@ pub(crate) fn open(plane: &mut Plane, ecmp_sets: &mut EcmpSets) {
 
 /// Call it once a step is closed: its own intents take effect after it has been judged.
 pub(crate) fn close(plane: &mut Plane, walker: &mut Walker, step: &Step) {
+    with_owned(plane, |it, plane| it.close(plane, !step.edits.is_empty()));
     if step.intents.is_some() || plane.intents.vrfs_differ {
         let declared = step.intents.as_ref().unwrap_or(&plane.intents.declared);
         plane.intents = Intents::new(plane, declared.clone());
     }
-    if !plane.intents.is_empty() {
+    if !plane.intents.watched.is_empty() {
         let mut ranges = std::mem::take(&mut plane.intents.ranges);
         walker.hits.intent_range_hops += ranges.renew(plane, &mut walker.ecmp_sets);
         plane.intents.ranges = ranges;

@@ -1,7 +1,8 @@
 //! What the paths of one class mean to one intent, on one side of a step.
 //!
 //! Every intent but `spread` asks of an entry whether some path *hits*, and `reach` also whether some
-//! path *strays*. A hit is an arrival; for `pass`, one that kept off `via`; for `avoid`, a visit.
+//! path *strays*. A hit is an arrival; for `pass`, one that kept off `via`; for `avoid`, a visit; for a
+//! subnet with owners, a delivery elsewhere.
 
 use foldhash::HashMap;
 use hopcheck_model::{End, Must, Name, Path};
@@ -128,9 +129,21 @@ fn goals(
         false if watched.intent.must == Must::Reach => strays.push(goal),
         _ => {}
     };
+    let is_translated = |vertex| match graph.vertex(vertex) {
+        Vertex::Rewritten(stack, _) => {
+            !watched.intent.still_holds(class.plane.stacks.get(stack).inner.dst)
+        }
+        _ => false,
+    };
     let mut by_port = false;
     for &Ending { vertex, switch, end, set, .. } in graph.endings() {
-        let share = if end == End::Delivered { watched.to.share(switch) } else { Share::Nothing };
+        let share = match (watched.intent.must, watched.to.share(switch)) {
+            _ if end != End::Delivered => Share::Nothing,
+            (Must::Own, Share::Whole) => Share::Nothing,
+            (Must::Own, _) if is_translated(vertex) => Share::Nothing,
+            (Must::Own, _) => Share::Whole,
+            (_, share) => share,
+        };
         if share == Share::Ports && graph.vertex(vertex).switch().is_none() {
             by_port = true;
         } else {

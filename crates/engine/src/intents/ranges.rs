@@ -40,7 +40,7 @@ impl Ranges {
             return;
         }
         for area in areas(plane) {
-            let mut overlapping = plane.intents.within(area).peekable();
+            let mut overlapping = plane.intents.declared_within(area).peekable();
             let acting =
                 overlapping.peek().map(|_| acting_switches(plane, &area)).unwrap_or_default();
             let openings = Vec::from_iter(acting.into_iter().filter_map(|it| opening(plane, it)));

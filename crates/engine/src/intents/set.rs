@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use hopcheck_model::{Family, Intent, Masked, Match, Name, Place, Prefix};
 use hopcheck_tables::Shared;
 
+use super::owned::OwnedSubnets;
 use super::places::Picked;
 use super::ranges::Ranges;
 use super::watched::Watched;
@@ -17,6 +18,7 @@ use crate::walk::Class;
 pub(crate) struct Intents {
     /// All of them, in the scope or not.
     pub declared: Arc<[Intent]>,
+    pub owned: OwnedSubnets,
     pub(super) watched: Shared<Vec<Watched>>,
     pub(super) ranges: Ranges,
     /// The open step added or removed a VRF, and these are the intents of both sides.
@@ -57,11 +59,17 @@ impl Intents {
         intents.prefixes.sort_unstable();
         intents.lengths.sort_unstable();
         intents.lengths.dedup();
-        Self { declared, ..intents }
+        Self { declared, owned: plane.intents.owned.clone(), ..intents }
     }
 
+    /// Whether none in the scope can be broken.
     pub fn is_empty(&self) -> bool {
-        self.watched.is_empty()
+        self.watched.is_empty() && self.owned.none_is_exposed()
+    }
+
+    /// The declared ones, and those of the built-in ones that could be broken.
+    pub fn iter(&self) -> impl Iterator<Item = &Intent> {
+        self.declared.iter().chain(self.owned.intents())
     }
 
     pub fn may_concern(&self, area: Area) -> bool {
@@ -75,6 +83,10 @@ impl Intents {
 
     /// Each intent that may be about headers of the area, with the part of the area that holds those.
     pub(super) fn within(&self, area: Area) -> impl Iterator<Item = (&Watched, Area)> {
+        self.declared_within(area).chain(self.owned.within(area))
+    }
+
+    pub(super) fn declared_within(&self, area: Area) -> impl Iterator<Item = (&Watched, Area)> {
         let Dest { vrf, prefix } = area.dest;
         let from = |first: Prefix| {
             self.prefixes[self.prefixes.partition_point(|&(own, _)| own < first)..].iter()

@@ -31,6 +31,8 @@ impl Plane {
             Op::DeleteUnmodelled { id } => vec![self.unmodelled.restoring(switch, id)],
             Op::SetLocal(new) => vec![self.local.restoring(switch, &new.id)],
             Op::DeleteLocal { id } => vec![self.local.restoring(switch, id)],
+            Op::SetOwned(new) => vec![self.intents.owned.declared.restoring(switch, &new.id)],
+            Op::DeleteOwned { id } => vec![self.intents.owned.declared.restoring(switch, id)],
             Op::SetPremise(new) => vec![self.outdated.premises(switch).restoring(&new.id)],
             Op::DeletePremise { id } => vec![self.outdated.premises(switch).restoring(id)],
             Op::SetInterfaces(_) => vec![Op::SetInterfaces(self.outdated.interfaces(switch))],

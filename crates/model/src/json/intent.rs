@@ -86,9 +86,16 @@ pub fn held_intent_line(network: &Network, intent: &Intent) -> String {
 
 fn parse(network: &Network, line: &[u8], must_match: bool) -> Result<Intent, Malformed> {
     let mut raw: RawIntent = parse_line(line)?;
-    let must_match = must_match && !raw.may_be_empty;
+    let (is_new, must_match) = (must_match, must_match && !raw.may_be_empty);
     let places = |field, raw, picks| places(field, raw, picks, must_match.then_some(network));
     let id = raw.id.require("id", "\"a-name\"")?.name("id")?;
+    if is_new && id.starts_with(Intent::BUILT_IN) {
+        let problem = format!(
+            "begins with {:?}, as only built-in intents may; choose another",
+            Intent::BUILT_IN
+        );
+        return Err(Malformed::new("id", problem));
+    }
     let word = raw.must.require("must", "\"reach\"")?;
     let must = word.word("must")?;
     let (mut via, mut ports, mut from_picks) = (Vec::new(), 0, Picks::Entries);
@@ -104,7 +111,7 @@ fn parse(network: &Network, line: &[u8], must_match: bool) -> Result<Intent, Mal
                 return Err(Malformed::new("ports", problem));
             }
         }
-        Must::Reach | Must::NotReach | Must::Agree => {}
+        Must::Reach | Must::NotReach | Must::Agree | Must::Own => {}
     }
     let unused = [
         ("to", raw.to.0.is_some() && matches!(must, Must::Avoid | Must::Spread)),

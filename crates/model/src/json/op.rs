@@ -26,6 +26,8 @@ enum OpName {
     Clear,
     SetLocal,
     DeleteLocal,
+    SetOwned,
+    DeleteOwned,
     SetUnmodelled,
     DeleteUnmodelled,
     SetInterfaces,
@@ -120,6 +122,11 @@ impl RawOp<'_> {
                 Op::SetLocal(Arc::new(crate::Local { id, vrf, dst, is_link }))
             }
             OpName::DeleteLocal => Op::DeleteLocal { id: self.id()? },
+            OpName::SetOwned => {
+                let (id, (vrf, dst)) = (self.id()?, self.route_key(network)?);
+                Op::SetOwned(Arc::new(crate::Owned { id, vrf, dst }))
+            }
+            OpName::DeleteOwned => Op::DeleteOwned { id: self.id()? },
             OpName::SetInterfaces => Op::SetInterfaces(self.interfaces()?),
             OpName::Clear => Op::Clear,
             OpName::SetUnmodelled => Op::SetUnmodelled(Arc::new(Unmodelled {

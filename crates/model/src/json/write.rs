@@ -145,6 +145,8 @@ object!(Op, |network, op, map| {
         Op::SetPort { .. } => ("set_port", None),
         Op::SetLocal(local) => ("set_local", Some(&local.id)),
         Op::DeleteLocal { id } => ("delete_local", Some(id)),
+        Op::SetOwned(owned) => ("set_owned", Some(&owned.id)),
+        Op::DeleteOwned { id } => ("delete_owned", Some(id)),
         Op::SetInterfaces(_) => ("set_interfaces", None),
         Op::Clear => ("clear", None),
         Op::SetUnmodelled(rule) => ("set_unmodelled", Some(&rule.id)),
@@ -161,6 +163,7 @@ object!(Op, |network, op, map| {
             route_key(&mut map, network, (local.vrf, local.dst))?;
             optional(&mut map, "link", local.is_link.then_some(true))?;
         }
+        Op::SetOwned(owned) => route_key(&mut map, network, (owned.vrf, owned.dst))?,
         Op::SetInterfaces(all) => map.serialize_entry("interfaces", all)?,
         Op::SetGroup { ports, .. } => map.serialize_entry("ports", ports)?,
         Op::SetFilter(own) => filter(&mut map, network, own)?,

@@ -62,7 +62,8 @@ pub async fn excuses(serving: &Serving<'_>) -> Vec<String> {
 }
 
 fn check(expect: &Expect, intents: &[Intent], reason: &str, seconds: u64) -> Result<(), String> {
-    if let Some(id) = expect.intent.as_ref().filter(|id| intents.iter().all(|it| it.id != **id)) {
+    let named = expect.intent.as_ref().filter(|id| !id.starts_with(Intent::BUILT_IN));
+    if let Some(id) = named.filter(|id| intents.iter().all(|it| it.id != **id)) {
         return Err(format!("there is no intent {id:?}; `hopcheck intents` lists them"));
     }
     if reason.trim().is_empty() || reason.len() > MOST_REASON_BYTES {
