@@ -5,14 +5,17 @@ use hopcheck_engine::{Diff, Engine, Settings};
 use hopcheck_model::{End, KeyRange, Name, Reachability, Scope, Shift, Step, Targets};
 use hopcheck_oracle::Oracle;
 use rayon::prelude::*;
+use std::collections::BTreeSet;
 
-/// Whether the example of a shift is delivered from its entry.
-fn delivers(oracle: &Oracle, shift: &Shift) -> bool {
+/// The switches that deliver the example of a shift from its entry, and whether any path fails.
+fn ends(oracle: &Oracle, shift: &Shift) -> (BTreeSet<Name>, bool) {
     let (network, path) = (oracle.network(), shift.before.as_ref().or(shift.after.as_ref()));
     let first = &path.unwrap().hops[0];
     let start = (network.switch_id(&first.switch).unwrap(), first.arrival.clone());
-    let (trace, _) = oracle.trace(&shift.header.resolve(network).unwrap(), start, 1);
-    trace.paths.iter().any(|path| path.end == End::Delivered)
+    let (trace, _) = oracle.trace(&shift.header.resolve(network).unwrap(), start, 10_000);
+    let delivered = trace.paths.iter().filter(|path| path.end == End::Delivered);
+    let switches = delivered.map(|it| it.hops.last().unwrap().switch.clone()).collect();
+    (switches, trace.paths.iter().any(|path| path.end != End::Delivered))
 }
 
 /// Diffs the steps singly, and then five at a time. Returns how many shifts were checked singly.
@@ -34,7 +37,8 @@ fn check_in_chunks(seed: u64, features: Features, together: usize) -> usize {
         engine.finish_load();
         engine
     };
-    let mut engines = [plain, Settings::tiny()].map(|it| load(Scope::everything(), it));
+    let mut engines = [plain, Settings::tiny(), Settings { most_unswept: 0, ..Settings::tiny() }]
+        .map(|it| load(Scope::everything(), it));
     let halves = KeyRange::cut_at(engines[0].split_keys(2)).into_iter();
     let mut parts: Vec<Engine> = halves.map(|it| load(it.into(), Settings::tiny())).collect();
     let mut cramped = load(Scope::everything(), Settings { work_limit: 150, ..Settings::tiny() });
@@ -44,7 +48,7 @@ fn check_in_chunks(seed: u64, features: Features, together: usize) -> usize {
         let changes = turns.iter().flat_map(|it| it.step.changes.clone()).collect();
         let entangled = turns.iter().any(|it| it.step.entangled);
         let step = Step { changes, entangled, ..Step::default() };
-        let [by_class, swept] = engines.each_mut().map(|engine| {
+        let [by_class, swept, only_swept] = engines.each_mut().map(|engine| {
             let mut diff = Diff::default();
             engine.diff(&step, &Scope::everything(), &mut diff);
             diff.into_shifts()
@@ -62,7 +66,7 @@ fn check_in_chunks(seed: u64, features: Features, together: usize) -> usize {
             groups
         };
         // A class that the cut runs through may have other switches on each side of it.
-        let switches = |shifts: &[Shift]| -> std::collections::BTreeSet<_> {
+        let switches = |shifts: &[Shift]| -> BTreeSet<_> {
             let own = |(way, vrf, from): (_, Name, Vec<Name>)| {
                 from.into_iter().map(move |switch| (way, vrf.clone(), switch))
             };
@@ -70,6 +74,12 @@ fn check_in_chunks(seed: u64, features: Features, together: usize) -> usize {
         };
         assert_eq!(switches(&merged.into_shifts()), switches(&by_class), "seed {seed}");
         assert_eq!(swept, by_class, "seed {seed}: {step:?}");
+        // Sweeps alone must find all that is lost or gained.
+        let whole = |mut all: Vec<Shift>| {
+            all.retain(|it| matches!(it.reachability, Reachability::Lost | Reachability::Gained));
+            all
+        };
+        assert_eq!(whole(only_swept), whole(by_class.clone()), "seed {seed}: {step:?}");
         // It has to cut classes into pieces, and gives up on some.
         let mut diff = Diff::default();
         cramped.diff(&step, &Scope::everything(), &mut diff);
@@ -79,12 +89,14 @@ fn check_in_chunks(seed: u64, features: Features, together: usize) -> usize {
         let before = oracle.clone();
         oracle.apply(&step);
         for shift in &swept {
-            let is_lost = shift.reachability == Reachability::Lost;
-            assert_eq!(
-                (delivers(&before, shift), delivers(&oracle, shift)),
-                (is_lost, !is_lost),
-                "seed {seed}: {shift:?}"
-            );
+            let ((had, failed), (has, fails)) = (ends(&before, shift), ends(&oracle, shift));
+            let is_true = match shift.reachability {
+                Reachability::Lost => !had.is_empty() && has.is_empty(),
+                Reachability::Degraded => !had.is_empty() && !has.is_empty() && fails && !failed,
+                Reachability::Moved => !had.is_empty() && !has.is_subset(&had),
+                Reachability::Gained => had.is_empty() && !has.is_empty(),
+            };
+            assert!(is_true, "seed {seed}: {shift:?}");
             checked += 1;
         }
     }

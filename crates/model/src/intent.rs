@@ -12,9 +12,18 @@ pub enum Must {
     Avoid,
     Agree,
     Spread,
+    /// A `spread` of the subnets that have owners, for the headers that leave by any port at all.
+    Uplinks,
     /// No path is delivered outside `to`. Only [built-in intents](Intent::of_owners) have it.
     #[serde(skip_deserializing)]
     Own,
+}
+
+impl Must {
+    /// Whether it counts a switch's ports, and looks no further.
+    pub fn counts_ports(self) -> bool {
+        matches!(self, Must::Spread | Must::Uplinks)
+    }
 }
 
 /// Places stay patterns, so an intent follows the network's edits.
@@ -30,7 +39,7 @@ pub struct Intent {
     pub to: Option<Vec<Place>>,
     /// For `pass` and `avoid`. These places have no ports.
     pub via: Vec<Place>,
-    /// For `spread`, else 0.
+    /// For `spread` and `uplinks`, else 0.
     pub ports: u32,
 }
 

@@ -79,6 +79,12 @@ impl Owners {
         self.by_subnet.range((vrf, dst)..=(vrf, last)).map(|it| *it.0)
     }
 
+    /// The same, less those whose owners have all left the network.
+    pub fn owned_in(&self, network: &Network, dest: Subnet) -> impl Iterator<Item = Match> {
+        let has_one = |it: &Subnet| self.by_subnet[it].iter().any(|&it| network.has_switch(it));
+        self.overlapping(dest).filter(has_one).map(|(vrf, dst)| Match::route(vrf, dst))
+    }
+
     pub fn subnets(&self) -> impl Iterator<Item = Subnet> {
         self.by_subnet.keys().copied()
     }

@@ -28,15 +28,21 @@ pub struct Trace {
     pub shut_peers: Vec<Name>,
 }
 
-/// Whether some path from an entry is delivered now and none was, or the reverse.
+/// What has become of the paths from an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reachability {
+    /// Some were delivered, and none is.
     Lost,
+    /// All were delivered, and only some are.
+    Degraded,
+    /// Some were delivered, and one now is at a switch that delivered none.
+    Moved,
+    /// None was delivered, and some are.
     Gained,
 }
 
-/// Destinations that the entries of the same switches have all lost, or all gained.
+/// Destinations that the entries of the same switches reach otherwise, all in the same way.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shift {
     pub reachability: Reachability,

@@ -192,7 +192,7 @@ fn breaks(places: Places, site: &Site, paths: &[Walked]) -> bool {
         (Must::NotReach | Must::Own, [one]) => one.arrives(places),
         (Must::Pass, [one]) => one.arrives(places) && !visits(one),
         (Must::Avoid, [one]) => visits(one),
-        (Must::Spread, [_]) => true,
+        (Must::Spread | Must::Uplinks, [_]) => true,
         _ => false,
     }
 }

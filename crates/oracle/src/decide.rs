@@ -8,7 +8,9 @@ use crate::graph::Graph;
 use crate::hop::{Layer, Stack};
 use crate::sets::Sets;
 use foldhash::HashMap;
-use hopcheck_model::{Expect, Header, Intent, Key, KeyRange, Kind, Name, Prefix};
+use hopcheck_model::{
+    Expect, Header, Intent, Key, KeyRange, Kind, Match, Must, Name, Prefix, VrfId,
+};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -50,6 +52,11 @@ impl<'a> Question<'a> {
         let subnets = self.after.owners.overlapping((first.vrf, around));
         let sides = cuts.map(|it| (&*it.owners, &*it.network));
         let mut all = Cow::from(&*cuts[0].intents);
+        if all.iter().any(|it| it.must == Must::Uplinks) {
+            let unowned = unowned(self.after, (first.vrf, around));
+            let own = all.to_mut().iter_mut().filter(|it| it.must == Must::Uplinks);
+            own.for_each(|it| it.except.extend(&unowned));
+        }
         subnets.filter_map(|it| Intent::of_owners(sides, it)).for_each(|it| all.to_mut().push(it));
         all
     }
@@ -146,5 +153,18 @@ impl<'a> Question<'a> {
             }
         }
         answer
+    }
+}
+
+/// The parts of a prefix that have no owner.
+fn unowned(cut: &Cut, (vrf, dst): (VrfId, Prefix)) -> Vec<Match> {
+    let whole = Match::route(vrf, dst);
+    match cut.owners.owned_in(&cut.network, (vrf, dst)).next() {
+        None => vec![whole],
+        Some(widest) if widest.covers(&whole) => Vec::new(),
+        Some(_) => [dst.bits(), dst.last()]
+            .into_iter()
+            .flat_map(|it| unowned(cut, (vrf, Prefix::new(dst.family(), it, dst.length() + 1))))
+            .collect(),
     }
 }

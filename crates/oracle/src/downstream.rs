@@ -20,7 +20,7 @@ use crate::intents::{self, Places};
 use crate::sets::Sets;
 use foldhash::HashMap;
 use hopcheck_model::{
-    Action, End, Intent, Key, Kind, Match, Must, Op, Port, Prefix, Stage, Step, SwitchId,
+    Action, End, Intent, Key, Kind, Match, Op, Port, Prefix, Stage, Step, SwitchId,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -274,7 +274,7 @@ fn marks(
         let places = Places(&graph.cut.network, intent);
         let ports = graph.cut.network.switch(*switch).edge_ports().map(|it| Some(it.as_str()));
         let is_picked = [None].into_iter().chain(ports).any(|port| places.picks(*switch, port));
-        if intent.must == Must::Spread && is_picked && *arrival == Arrival::None {
+        if intent.must.counts_ports() && is_picked && *arrival == Arrival::None {
             return None;
         }
         if altered.is_passed || is_picked {

@@ -76,7 +76,7 @@ pub(crate) fn rests_on(graph: &Graph, sets: &mut Sets, places: Places) -> Vec<Pe
                 graph.nodes.iter().map(|node| Bdd::constant(places.is_via(node.state.switch)));
             vec![graph.leading_to(sets, &via.collect::<Vec<_>>())]
         }
-        Must::Spread => Vec::new(),
+        Must::Spread | Must::Uplinks => Vec::new(),
     }
 }
 
@@ -113,10 +113,10 @@ pub(crate) fn findings(
             let from_some = sets.any(entries.iter().map(|entry| paths[0][entry.node]));
             paths[0].iter().map(|&arrives| sets.minus(from_some, arrives)).collect()
         }
-        Must::Spread => {
+        Must::Spread | Must::Uplinks => {
             let picks = |start: &&Start| start.port.is_none() && places.picks(start.switch, None);
             for start in graph.starts.iter().filter(picks) {
-                for (ports, headers) in (1..).zip(too_few(graph, sets, start.node, intent.ports)) {
+                for (ports, headers) in (1..).zip(too_few(graph, sets, start.node, intent)) {
                     add(sets, Row::At, Site::Spread(start.switch, ports), headers);
                 }
             }
@@ -128,9 +128,9 @@ pub(crate) fn findings(
     }
 }
 
-/// For each n from 1 to `most`, the headers that leave a node's switch by fewer than n ports, and
+/// For each n from 1 to the intent's `ports`, the headers that leave a node's switch by fewer than n ports, and
 /// are neither delivered there nor denied by an action.
-fn too_few(graph: &Graph, sets: &mut Sets, start: NodeId, most: u32) -> Vec<Bdd> {
+fn too_few(graph: &Graph, sets: &mut Sets, start: NodeId, intent: &Intent) -> Vec<Bdd> {
     let mut ports = BTreeMap::<&str, Bdd>::new();
     let mut excused = Bdd::FALSE;
     let mut seen = BTreeMap::from([(start, Bdd::TRUE)]);
@@ -155,13 +155,14 @@ fn too_few(graph: &Graph, sets: &mut Sets, start: NodeId, most: u32) -> Vec<Bdd>
             }
         }
     }
-    let mut at_least = vec![Bdd::FALSE; most as usize + 1];
+    let mut at_least = vec![Bdd::FALSE; intent.ports as usize + 1];
     at_least[0] = Bdd::TRUE;
     for leaving in ports.into_values() {
         for count in (1..at_least.len()).rev() {
             at_least[count] = sets.choose(leaving, at_least[count - 1], at_least[count]);
         }
     }
-    let counted = sets.not(excused);
+    let leaving = if intent.must == Must::Uplinks { at_least[1] } else { Bdd::TRUE };
+    let counted = sets.minus(leaving, excused);
     at_least[1..].iter().map(|&enough| sets.minus(counted, enough)).collect()
 }

@@ -110,7 +110,7 @@ impl Search<'_> {
                 let others = self.graph.starts.iter().filter(|it| places.picks_entry(it));
                 vec![any_path(), self.to_end(others, arrives)?]
             }
-            Must::Spread => vec![any_path()],
+            Must::Spread | Must::Uplinks => vec![any_path()],
         })
     }
 

@@ -1,12 +1,19 @@
 //! Has switches declare some of a case's routed prefixes as their own.
 
 use crate::Case;
-use hopcheck_model::{Action, Op, Owned, Port, Prefix};
+use hopcheck_model::{Action, Intent, Match, Must, Op, Owned, Port, Prefix};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub(super) fn declare(case: &mut Case, seed: u64) {
     let (mut rng, network) = (ChaCha8Rng::seed_from_u64(seed), case.network.clone());
+    let spreads = case.intents.iter_mut().filter(|it| it.must == Must::Spread && it.ports > 1);
+    spreads.for_each(|it| it.must = Must::Uplinks);
+    if seed.is_multiple_of(5) {
+        let (id, must, matching) = ("uplinks".into(), Must::Uplinks, Match::ANY);
+        let (from, except, to, via) = Default::default();
+        case.intents.push(Intent { id, must, from, matching, except, to, via, ports: 2 });
+    }
     let steps = case.turns.iter_mut().flat_map(|turn| &mut turn.step.changes);
     for change in case.base.iter_mut().chain(steps) {
         let is_edge = |port| {

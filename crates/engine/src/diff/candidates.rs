@@ -42,7 +42,9 @@ pub(super) fn classes<'a>(
         Search { plane, walker, moved: Moved::new(plane), areas: Vec::new(), allowed: 0 };
     let mut all = Vec::from_iter(suspects::meets(plane).into_iter().flat_map(|it| search.area(it)));
     if all.len() > MOST_UNRANKED {
-        all.sort_by_cached_key(|it| if is_singled_out(plane, it.class) { 1 } else { it.breadth });
+        all.sort_by_cached_key(|it| {
+            if it.breadth < usize::MAX && is_singled_out(plane, it.class) { 1 } else { it.breadth }
+        });
     }
     let areas = search.areas;
     all.into_iter().map(move |it| {
@@ -107,6 +109,20 @@ impl Search<'_> {
             for part in parts {
                 add(self.left(part, FilterEdits::Seen), self.areas.len());
                 self.areas.push(Area { focus: focus_of(&part), ..area });
+            }
+        }
+        // A sweep tells only whether anything is delivered, so it misses partial losses and moves.
+        if class_count(plane, &cube) <= plane.settings.most_unswept {
+            for class in classes_of(plane, &cube) {
+                found
+                    .entry(class)
+                    .or_insert(Candidate { class, area: whole, breadth: usize::MAX })
+                    .area = whole;
+            }
+        } else {
+            let written = plane.delta().routes_within(area.dest).iter();
+            for class in written.map(|it| plane.class_over(it.dest)) {
+                found.entry(class).or_insert(Candidate { class, area: whole, breadth: usize::MAX });
             }
         }
         let mut found = Vec::from_iter(found.into_values());

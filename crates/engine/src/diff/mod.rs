@@ -1,16 +1,18 @@
 //! Whose entries gain or lose reachability by a step.
 
 mod candidates;
+mod ends;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopcheck_model::{End, Header, Match, Path, Reachability, Scope, Shift, Step, SwitchId, VrfId};
 
+use self::ends::Ends;
 use crate::area::changed_switches;
 use crate::sets::Set;
 use crate::store::{Plane, Side, Sided};
 use crate::walk::{
-    Analysis, Class, Comparison, Entry, Tracer, Upstream, Vertex, Walker, changed_pairs,
+    Analysis, Class, Comparison, Ending, Entry, Tracer, Upstream, Vertex, Walker, changed_pairs,
 };
 use crate::{Engine, Settings};
 
@@ -109,20 +111,15 @@ impl Diff {
         self.work +=
             FIXED_WORK + switches.len() + sides.before.graph.len() + sides.after.graph.len();
         let mut has_shifted = false;
-        for reachability in [Reachability::Lost, Reachability::Gained] {
+        let ends = Ends::new(&mut walker.bdd, &sides);
+        for reachability in
+            [Reachability::Lost, Reachability::Degraded, Reachability::Moved, Reachability::Gained]
+        {
             let bdd = &mut walker.bdd;
             let (mut from, mut example, mut partly) = (BTreeSet::new(), None, false);
             let mut sets = Vec::new();
             for entry in &entries {
-                let Sided { before, after } = Sided::from_fn(|side: Side| {
-                    entry.vertices[side].map_or(Set::NONE, |it| sides[side].fate(it).delivered)
-                });
-                let (set, less) = if reachability == Reachability::Lost {
-                    (before, after)
-                } else {
-                    (after, before)
-                };
-                let set = bdd.minus(set, less);
+                let set = ends.shifted(bdd, reachability, entry.vertices);
                 let Some(header) = class.pick(bdd, set) else { continue };
                 partly |= class.focus.is_some() || class.pick(bdd, !set).is_some();
                 from.insert(entry.state.switch);
@@ -136,8 +133,20 @@ impl Diff {
             let hull = class.set_of(bdd, [&Match::route(hull.vrf, hull.prefix)]);
             let key = (reachability, class.dest.vrf, from.iter().copied().collect());
             let is_new = !bdd.exhausted() && !self.shifts.contains_key(&key);
-            let paths =
-                if is_new { paths_of(walker, class, entry, header) } else { Sided::default() };
+            let both = entry.vertices.before.zip(entry.vertices.after);
+            let both = both.filter(|_| reachability == Reachability::Moved);
+            let new = both.map(|(before, after)| ends.new_deliveries(bdd, Sided { before, after }));
+            let moved_to =
+                new.into_iter().flatten().find(|it| bdd.holds(it.1, &header)).map(|it| it.0);
+            let shows = |it: &Ending| {
+                (it.end == End::Delivered) != (reachability == Reachability::Degraded)
+                    && moved_to.is_none_or(|own| own == it.switch)
+            };
+            let paths = if is_new {
+                paths_of(walker, class, (entry, header), shows)
+            } else {
+                Sided::default()
+            };
             if walker.bdd.exhausted() {
                 continue;
             }
@@ -165,12 +174,12 @@ impl Diff {
 }
 
 /// A path of the header on each side where the entry exists. The entry is walked by itself, so that the
-/// choice doesn't depend on which others were.
+/// choice doesn't depend on which others were. The later one has an ending that `shows` the shift, if any does.
 fn paths_of(
     walker: &mut Walker,
     class: &Class,
-    entry: &Entry,
-    header: Header,
+    (entry, header): (&Entry, Header),
+    shows: impl Fn(&Ending) -> bool,
 ) -> Sided<Option<Path>> {
     let (only, start) = (class.only(&header), std::slice::from_ref(&entry.state));
     Sided::from_fn(|side| {
@@ -178,8 +187,12 @@ fn paths_of(
         let analysis = Analysis::new(walker, view, &only, [entry.state.vertex(view)]);
         let tracer =
             (!walker.bdd.exhausted()).then(|| Tracer::new(&analysis, &walker.bdd, header))?;
-        let delivered = tracer.path_to(start, |ending, _| ending.end == End::Delivered);
-        Some(delivered.unwrap_or_else(|| tracer.any_path(&entry.state)))
+        let chosen = tracer.path_to(start, |ending, _| match side {
+            Side::Before => ending.end == End::Delivered,
+            Side::After => shows(ending),
+        });
+        let path = chosen.or_else(|| tracer.path_round(&entry.state));
+        Some(path.unwrap_or_else(|| tracer.any_path(&entry.state)))
     })
 }
 
@@ -246,11 +259,10 @@ fn switches_that_may_shift(walker: &mut Walker, class: &Class, work: &mut usize)
         )
     });
     *work += sides.before.graph.len() + sides.after.graph.len();
+    let ends = Ends::new(&mut walker.bdd, &sides);
     switches.retain(|&switch| {
         let (config, routes) = (plane.view(Side::After).config(switch), Vertex::Routes(switch));
-        let delivered =
-            Sided::from_fn(|side| sides[side].fate(sides[side].graph.id(routes)).delivered);
-        delivered.before != delivered.after
+        ends.may_shift(&mut walker.bdd, Sided::from_fn(|side| sides[side].graph.id(routes)))
             || !config.u_turns
             || class.may_be_steered(plane.view(Side::After), switch)
             || plane.delta().refiltered.binary_search(&switch).is_ok()
@@ -267,10 +279,9 @@ fn shifting_switches(walker: &mut Walker, class: &Class, work: &mut usize) -> Ve
         Analysis::new(walker, class.plane.view(side), class, pairs.iter().map(|pair| pair[side]))
     });
     *work += changed.len() + sides.before.graph.len() + sides.after.graph.len();
+    let ends = Ends::new(&mut walker.bdd, &sides);
     let shifting = pairs.iter().filter(|pair| {
-        let delivered =
-            Sided::from_fn(|side| sides[side].fate(sides[side].graph.id(pair[side])).delivered);
-        delivered.before != delivered.after
+        ends.may_shift(&mut walker.bdd, Sided::from_fn(|side| sides[side].graph.id(pair[side])))
     });
     let mut switches = Vec::from_iter(shifting.filter_map(|it| it.after.switch()));
     switches.dedup();

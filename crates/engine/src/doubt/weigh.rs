@@ -151,7 +151,7 @@ impl<'a> Scales<'a> {
             end => end == End::NoLivePort,
         };
         if witness.finding != Some(Row::CutsOff)
-            && !matches!(must, Some(Must::Agree | Must::Spread))
+            && !matches!(must, Some(Must::Agree | Must::Spread | Must::Uplinks))
             && !witness.paths.iter().any(rests_on_a_link)
         {
             return false;

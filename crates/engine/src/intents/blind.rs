@@ -22,7 +22,7 @@ pub(crate) fn broken_for_blind(
 ) -> Option<SwitchId> {
     let intents = &class.plane.intents;
     // `spread` looks no further than a switch's own ports.
-    let is_far_reaching = |must| must != Must::Spread;
+    let is_far_reaching = |must: Must| !must.counts_ports();
     if altered.iter().any(|it| !it.tunnelled.is_empty())
         && intents.iter().any(|it| is_far_reaching(it.must))
     {

@@ -96,7 +96,7 @@ impl<'a> Case<'a> {
             return self.finding(walker, sought);
         }
         let near = changed.iter().copied().filter(|&switch| from.share(switch) != Share::Nothing);
-        if self.watched.intent.must == Must::Spread {
+        if self.watched.intent.must.counts_ports() {
             return spread::finding(self, walker, near, sought);
         }
         let near: Vec<SwitchId> = near.collect();
@@ -122,7 +122,7 @@ impl<'a> Case<'a> {
     pub fn standing(self, walker: &mut Walker, sought: Sought) -> Option<Found> {
         let (from, few) = (&self.watched.from, self.class.plane.settings.fewest_together);
         let pays = from.switches().len() > few * few
-            && !matches!(self.watched.intent.must, Must::Agree | Must::Spread);
+            && !matches!(self.watched.intent.must, Must::Agree | Must::Spread | Must::Uplinks);
         let sample = from.switches().step_by(from.switches().len() / few + 1);
         let found = if pays { self.of_entries(walker, sample, sought) } else { None };
         found.or_else(|| self.finding(walker, sought))
@@ -144,7 +144,7 @@ impl<'a> Case<'a> {
     pub fn finding(self, walker: &mut Walker, sought: Sought) -> Option<Found> {
         let switches = self.watched.from.switches();
         match self.watched.intent.must {
-            Must::Spread => spread::finding(self, walker, switches, sought),
+            Must::Spread | Must::Uplinks => spread::finding(self, walker, switches, sought),
             _ => self.of_entries(walker, switches, sought),
         }
     }

@@ -17,6 +17,7 @@ const ANY: Sought = Sought { any: Set::ALL, preferred: Set::NONE };
 pub(crate) fn faults_of(walker: &mut Walker, class: &Class, header: &Header) -> Vec<Fault> {
     let holding = around(class).filter(|watched| watched.intent.holds_header(header));
     let found = holding.filter_map(|watched| {
+        (!watched.headers(&mut walker.bdd, class).is_empty()).then_some(())?;
         Case { class, watched, only_new: false, rules: None }
             .finding(walker, ANY)
             .filter(|_| !watched.is_of_forged_sources(class.plane))
@@ -34,7 +35,7 @@ pub(crate) fn blast(
     let watched = around(class).find(|watched| watched.intent.id == *id)?;
     let (case, view) =
         (Case { class, watched, only_new: false, rules: None }, class.plane.view(Side::After));
-    if watched.intent.must == Must::Spread {
+    if watched.intent.must.counts_ports() {
         let is_short =
             |&switch: &_| spread::finding(case, walker, [switch].into_iter(), ANY).is_some();
         return Some(Blast {

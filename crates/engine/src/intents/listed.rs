@@ -1,6 +1,6 @@
 //! All of one intent's findings in one class, by name.
 
-use hopcheck_model::{Must, Name, Row, SwitchId, Violation};
+use hopcheck_model::{Name, Row, SwitchId, Violation};
 
 use super::findings::{Case, Entry, Sought};
 use super::spread;
@@ -56,7 +56,7 @@ impl<'a> Breaches<'a> {
     pub fn on(&self, walker: &mut Walker, side: Side) -> Vec<(Breach, Set)> {
         let Case { class, watched, .. } = self.case;
         let mut found = Vec::new();
-        if watched.intent.must == Must::Spread {
+        if watched.intent.must.counts_ports() {
             let network = class.plane.view(side).network;
             for switch in watched.from.switches().filter(|&it| network.has_switch(it)) {
                 let sets = spread::too_few(self.case, walker, side, switch).into_iter();

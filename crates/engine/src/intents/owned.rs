@@ -260,12 +260,13 @@ impl OwnedSubnets {
     }
 }
 
-/// Whether it would, with all ports up.
+/// Whether it may, with all ports up. A tunnel's end delivers what comes bare.
 fn delivers(plane: &Plane, Rule { switch, action }: Rule) -> bool {
     let own = plane.tables.switch(switch);
     action == ActionId::DELIVER || {
         let act = own.actions.get(action);
-        act.does == Does::Forward && act.ports.meets(&own.wiring(Side::After).edges)
+        act.does == Does::Rewrite
+            || act.does == Does::Forward && act.ports.meets(&own.wiring(Side::After).edges)
     }
 }
 

@@ -28,7 +28,7 @@ impl Ranges {
     /// `None` for `spread`, too.
     pub fn of(&self, watched: &Watched) -> Option<&Range> {
         let range = self.ranges.get(watched.number).map(|it| &**it);
-        range.filter(|_| watched.intent.must != Must::Spread)
+        range.filter(|_| !watched.intent.must.counts_ports())
     }
 
     /// Call it once a step is open.
@@ -44,7 +44,7 @@ impl Ranges {
             let acting =
                 overlapping.peek().map(|_| acting_switches(plane, &area)).unwrap_or_default();
             let openings = Vec::from_iter(acting.into_iter().filter_map(|it| opening(plane, it)));
-            for (watched, part) in overlapping.filter(|it| it.0.intent.must != Must::Spread) {
+            for (watched, part) in overlapping.filter(|it| !it.0.intent.must.counts_ports()) {
                 let range = &mut self.ranges[watched.number];
                 range.follow(plane, ecmp_sets, watched, part.dest, &openings);
                 if !range.is_doubted && !proves_enough(range, watched) {
@@ -59,7 +59,7 @@ impl Ranges {
     pub fn renew(&mut self, plane: &Plane, ecmp_sets: &mut EcmpSets) -> u64 {
         let (watched, mut next_hops) = (&plane.intents.watched, 0);
         let mut make = |watched: &Watched, like: Option<&Range>| match watched.intent.must {
-            Must::Spread => Shared::default(),
+            Must::Spread | Must::Uplinks => Shared::default(),
             _ => {
                 let (range, more) = Range::new(plane, ecmp_sets, watched, like);
                 next_hops += more;

@@ -32,7 +32,7 @@ pub(super) fn sift<'a>(
     if !plane.settings.shortcuts || !exists {
         return Look::Everywhere;
     }
-    if must == Must::Spread && plane.rewrites.is_empty() {
+    if must.counts_ports() && plane.rewrites.is_empty() {
         let near = acting.iter().copied().filter(is_picked);
         let may_find = spread::may_find(plane, walker, (watched, part), near, true);
         walker.hits.intent_spread_by_route += u64::from(!may_find);

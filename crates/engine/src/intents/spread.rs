@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopcheck_model::{End, Name, Row, SwitchId};
+use hopcheck_model::{End, Must, Name, Row, SwitchId};
 
 use super::findings::{Case, Choice, Found, Sought};
 use super::watched::Watched;
@@ -127,8 +127,10 @@ pub(super) fn too_few(case: Case, walker: &mut Walker, side: Side, switch: Switc
             bdd.grow_by(&mut at_least[count], more);
         }
     }
+    let leaving = if case.watched.intent.must == Must::Uplinks { at_least[1] } else { Set::ALL };
+    let counted = bdd.minus(leaving, excused);
     let too_few = at_least[1..].iter().map(|&enough| {
-        let set = bdd.minus(!excused, enough);
+        let set = bdd.minus(counted, enough);
         if side == Side::After { bdd.minus(set, unsure) } else { bdd.or(set, unsure) }
     });
     too_few.collect()

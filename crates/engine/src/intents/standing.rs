@@ -77,7 +77,7 @@ pub(crate) fn cause_of(id: &str) -> String {
 fn may_be_broken(plane: &Plane, walker: &mut Walker, watched: &Watched, part: Area) -> bool {
     match watched.intent.must {
         Must::Reach => true,
-        Must::Spread if plane.settings.shortcuts && plane.rewrites.is_empty() => {
+        Must::Spread | Must::Uplinks if plane.settings.shortcuts && plane.rewrites.is_empty() => {
             super::spread::may_find(plane, walker, (watched, part), watched.from.switches(), false)
         }
         _ => plane.intents.ranges.of(watched).is_none_or(|range| range.may_hit),
@@ -119,7 +119,7 @@ fn holds_on_routes_of(walker: &mut Walker, head: &Class, watched: &Watched) -> b
     });
     plane.settings.shortcuts
         && plane.rewrites.is_empty()
-        && !matches!(watched.intent.must, Must::Agree | Must::Spread)
+        && !matches!(watched.intent.must, Must::Agree | Must::Spread | Must::Uplinks)
         && is_kept_from(walker, &Class { is_whole_prefix: true, ..head.clone() }, watched, entries)
 }
 

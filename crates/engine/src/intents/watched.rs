@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hopcheck_model::{Intent, Match};
+use hopcheck_model::{Intent, Match, Must};
 
 use super::places::Picked;
 use crate::sets::{Bdd, Set};
@@ -37,6 +37,15 @@ impl Watched {
     /// The class's headers that the intent is about.
     pub fn headers(&self, bdd: &mut Bdd, class: &Class) -> Set {
         let matched = class.set_of(bdd, [&self.intent.matching]);
+        let matched = match self.intent.must {
+            Must::Uplinks => {
+                let (plane, Dest { vrf, prefix }) = (class.plane, class.dest);
+                let owned = plane.intents.owned.declared.owned_in(plane.network(), (vrf, prefix));
+                let owned = class.set_of(bdd, &Vec::from_iter(owned));
+                bdd.and(matched, owned)
+            }
+            _ => matched,
+        };
         let excepted = class.set_of(bdd, &self.intent.except);
         bdd.minus(matched, excepted)
     }

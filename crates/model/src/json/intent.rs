@@ -104,17 +104,18 @@ fn parse(network: &Network, line: &[u8], must_match: bool) -> Result<Intent, Mal
             let raw = raw.via.require("via", "[{\"switch\": \"firewall*\"}]")?;
             via = places("via", raw, Picks::Switches)?;
         }
-        Must::Spread => {
+        Must::Spread | Must::Uplinks => {
             (ports, from_picks) = (raw.ports.require("ports", "2")?, Picks::Switches);
-            if ports == 0 || ports as usize > limits::PORTS {
-                let problem = format!("is out of range; use 1 to {}", limits::PORTS);
+            let least = if must == Must::Uplinks { 2 } else { 1 };
+            if ports < least || ports as usize > limits::PORTS {
+                let problem = format!("is out of range; use {least} to {}", limits::PORTS);
                 return Err(Malformed::new("ports", problem));
             }
         }
         Must::Reach | Must::NotReach | Must::Agree | Must::Own => {}
     }
     let unused = [
-        ("to", raw.to.0.is_some() && matches!(must, Must::Avoid | Must::Spread)),
+        ("to", raw.to.0.is_some() && matches!(must, Must::Avoid | Must::Spread | Must::Uplinks)),
         ("via", raw.via.0.is_some()),
         ("ports", raw.ports.0.is_some()),
     ];

@@ -1,6 +1,6 @@
 //! Writes the model in the formats that the parsers read.
 
-use crate::{Action, Change, Edit, Expect, Intent, Interval, Match, Must, Network, Op, Place};
+use crate::{Action, Change, Edit, Expect, Intent, Interval, Match, Network, Op, Place};
 use crate::{Claim, Fields, Hook, Leads, Prefix, Rewrite, Seq, Stage, Subject, Switch, VrfId};
 use crate::{DaemonRoutes, DumpedPort, Family, Routing};
 use serde::ser::{Serialize, SerializeMap, Serializer};
@@ -359,7 +359,7 @@ object!(Intent, |network, intent, map| {
     optional(&mut map, "except", list(network, &intent.except))?;
     optional(&mut map, "to", intent.to.as_ref().and_then(|to| list(network, to)))?;
     optional(&mut map, "via", list(network, &intent.via))?;
-    optional(&mut map, "ports", (intent.must == Must::Spread).then_some(intent.ports))?;
+    optional(&mut map, "ports", intent.must.counts_ports().then_some(intent.ports))?;
 });
 
 object!(Place, |_, place, map| {

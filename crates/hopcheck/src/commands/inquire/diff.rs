@@ -75,7 +75,12 @@ impl Args {
 }
 
 fn plain(shift: &Shift) -> String {
-    let word = if shift.reachability == Reachability::Lost { "LOST  " } else { "gained" };
+    let word = match shift.reachability {
+        Reachability::Lost => "LOST  ",
+        Reachability::Degraded => "DEGRADED",
+        Reachability::Moved => "MOVED ",
+        Reachability::Gained => "gained",
+    };
     let mut text = format!(
         "{word}  {}{}\n    from:    {}\n    example: {}",
         if shift.partly { "some traffic to " } else { "" },
