@@ -94,6 +94,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 
 - [real-feeds](real-feeds.md), [agent-and-import](agent-and-import.md): one translation for every format.
 - [reading-dumps-exactly](reading-dumps-exactly.md), [vendor-dumps](vendor-dumps.md), [rules-that-do-less-than-they-say](rules-that-do-less-than-they-say.md), [packets-that-no-question-names](packets-that-no-question-names.md): what isn't understood is unmodelled.
+- [owners](owners.md): the intent that each imported subnet has built in.
 - [changes-by-hand](changes-by-hand.md), [readers-of-devices](readers-of-devices.md), [stateful-rules](stateful-rules.md): what a change does beyond its words, and what is known to be harmless.
 - [lowered-filters](lowered-filters.md): imported filters can't be edited.
 - [one-step-between-dumps](one-step-between-dumps.md), [agent-small-fixes](agent-small-fixes.md): smaller decisions.

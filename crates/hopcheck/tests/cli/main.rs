@@ -29,6 +29,7 @@ mod measure;
 mod old_leader;
 mod overload;
 mod owed;
+mod owners;
 mod paging;
 #[cfg(debug_assertions)]
 mod panics;

@@ -8,10 +8,10 @@ use crate::harness::{Cluster, Run, change, route};
 
 const RULES: &str =
     "*filter\n:FORWARD ACCEPT [0:0]\n-A FORWARD -m conntrack --ctstate INVALID -j DROP\nCOMMIT\n";
-const FILES: [&str; 4] = ["--network", "model/network.json", "--base", "model/base.jsonl"];
+pub const FILES: [&str; 4] = ["--network", "model/network.json", "--base", "model/base.jsonl"];
 
 /// A name, each port with its address, and each route with its gateway and port.
-type Router = (&'static str, &'static str, &'static str);
+pub type Router = (&'static str, &'static str, &'static str);
 
 const FIREWALL: Router = (
     "fw",
@@ -35,7 +35,7 @@ const FABRIC: [Router; 4] = [
     FIREWALL,
 ];
 
-fn import(dir: &Path, routers: &[Router]) {
+pub fn import(dir: &Path, routers: &[Router]) {
     for &(name, ports, gateways) in routers {
         let [ports, gateways] = [ports, gateways].map(|it| Vec::from_iter(it.split(' ')));
         let (mut interfaces, mut routes) = (String::new(), String::new());
