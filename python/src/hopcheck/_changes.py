@@ -118,6 +118,13 @@ class SetLocal(TypedDict):
     link: NotRequired[bool]
 
 
+class SetOwned(TypedDict):
+    op: Literal["set_owned"]
+    id: str
+    vrf: NotRequired[str]
+    dst: str
+
+
 class Interface(TypedDict):
     name: str
     role: NotRequired[Literal["port", "data", "outside", "management", "vxlan", "other"]]
@@ -133,7 +140,12 @@ class SetInterfaces(TypedDict):
 
 class Delete(TypedDict):
     op: Literal[
-        "delete_group", "delete_filter", "delete_unmodelled", "delete_premise", "delete_local"
+        "delete_group",
+        "delete_filter",
+        "delete_unmodelled",
+        "delete_premise",
+        "delete_local",
+        "delete_owned",
     ]
     id: str
 
@@ -156,6 +168,7 @@ Op = (
     | SetUnmodelled
     | SetPremise
     | SetLocal
+    | SetOwned
     | SetInterfaces
     | Delete
     | SetPort
