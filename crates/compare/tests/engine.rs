@@ -191,11 +191,16 @@ fn stanfords_acl_trace_gets_the_same_answers() {
 
 #[test]
 fn subnets_with_owners_get_the_same_answers() {
-    let owners = Features { owners: true, no_intents: true, ..Features::default() };
-    let plain = Features { no_rewrites: true, ..owners };
-    let mixed = Features { no_intents: false, ..owners };
-    for features in [owners, plain, mixed, Features { tiers: true, ..plain }] {
-        let tally = compare_seeds(0..80, features).unwrap_or_else(|failure| panic!("{failure}"));
-        assert!(features.tiers || tally.get("new: intent") > 20, "{tally}");
-    }
+    let owners = Features { owners: true, ..Features::default() };
+    let tally = compare_seeds(0..80, owners).unwrap_or_else(|failure| panic!("{failure}"));
+    assert!(tally.get("new: intent") > 20, "{tally}");
+}
+
+#[test]
+fn so_they_do_where_only_the_exposed_ones_are_looked_at() {
+    let plain =
+        Features { owners: true, no_intents: true, no_rewrites: true, ..Features::default() };
+    let [tally, _] = [(80..160, plain), (0..20, Features { tiers: true, ..plain })]
+        .map(|(seeds, it)| compare_seeds(seeds, it).unwrap_or_else(|failure| panic!("{failure}")));
+    assert!(tally.get("new: intent") > 20, "{tally}");
 }

@@ -130,9 +130,9 @@ impl<'a> Graph<'a> {
         while let Some(state) = numbering.states.get(nodes.len()).cloned() {
             let moves = if meter.has_run_out() { Vec::new() } else { hops.moves(&state) };
             let moves = moves.into_iter().map(
-                |Move { when, action, is_a_filters, readdresses, out, to, .. }| Move {
+                |Move { when, action, is_a_filters, readdresses, out, leaving, to }| Move {
                     readdresses,
-                    leaving: None,
+                    leaving: leaving.filter(|_| to == Err(End::Delivered)),
                     when,
                     action,
                     is_a_filters,

@@ -124,7 +124,7 @@ pub(crate) struct Move<'a, To> {
     /// Whether its rule does. `action` has only the ports of a rewrite that names some.
     pub readdresses: bool,
     pub out: Option<&'a str>,
-    /// The packet's headers as it goes out of that port.
+    /// The packet's headers as it goes out of that port. A graph keeps them only for deliveries.
     pub leaving: Option<Stack>,
     /// `Err(End::Loop)` is encapsulation without end.
     pub to: Result<To, End>,

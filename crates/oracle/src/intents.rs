@@ -5,7 +5,7 @@ use crate::findings::{Finding, Site};
 use crate::graph::{Graph, NodeId, PerNode, Start};
 use crate::hop::{Move, State};
 use crate::sets::Sets;
-use hopcheck_model::{Action, End, Intent, Kind, Must, Network, Place, Rewrite, Row, SwitchId};
+use hopcheck_model::{End, Intent, Kind, Must, Network, Place, Row, SwitchId};
 use std::collections::BTreeMap;
 
 /// An intent's places, in a network.
@@ -34,10 +34,8 @@ impl Places<'_> {
 
     /// For a subnet with owners: whether a move delivers one of its packets elsewhere.
     pub fn misdelivers(&self, state: &State, step: &Move<NodeId>) -> bool {
-        let is_of_the_first = |it: &&Rewrite| state.stack.len() == 1 + usize::from(it.decap);
-        let last = step.action.and_then(Action::rewrite).filter(is_of_the_first);
         step.to.is_err_and(|end| self.arrives(state.switch, end, step.out))
-            && self.1.still_holds(last.and_then(|it| it.set.dst).or(state.stack[0].fields.dst))
+            && self.1.still_holds(step.leaving.as_ref().unwrap_or(&state.stack)[0].fields.dst)
     }
 
     pub fn is_via(&self, switch: SwitchId) -> bool {

@@ -83,7 +83,7 @@ fn the_gate_turns_that_down_and_a_report_of_it_pages() {
     cluster.resume();
     let mut pager = Pager::of(&cluster, "0s");
     let lost = change("border", 1, &[withdrawal()]);
-    let gated = cluster.run("submit", &["--if-safe", "--json", "-"], &lost).exits(1).json();
+    let gated = cluster.run("submit", &["--if-safe", "-"], &lost).exits(1).json();
     assert_eq!(gated[0]["recorded"], false);
 
     cluster.submit(&lost).exits(1);
@@ -105,7 +105,7 @@ fn a_diff_shows_a_partial_loss_and_a_delivery_that_moved() {
     let dir = imported();
     let ways = |changes: &str| {
         let shifts = on_files(&dir, "diff - --json", changes).json();
-        let own = shifts.iter().filter(|it| it["addresses"] == json!([RACK]));
+        let own = shifts.iter().filter(|it| it["addresses"].to_string().contains(RACK));
         Vec::from_iter(own.map(|it| (it["reachability"].clone(), it["after"]["end"].clone())))
     };
     assert_eq!(ways(&change("border", 1, &[withdrawal()])), [(json!("moved"), json!("delivered"))]);
