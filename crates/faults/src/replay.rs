@@ -287,6 +287,7 @@ impl Cut {
             }
             Op::DeleteFilter { id } => self.filters.remove(&(switch, id.clone())),
             Op::SetGroup { .. } | Op::DeleteGroup { .. } | Op::SetPort { .. } | Op::Clear => true,
+            Op::SetOwned(_) | Op::DeleteOwned { .. } => true,
             _ => false,
         };
         if matters {

@@ -89,8 +89,13 @@ fn past_cuts_can_be_traced_compared_shown_and_exported() {
 
     let diff = |from, to| shifts(&cluster.run("diff", &["--from", from, "--to", to], "").exits(0));
     assert_eq!(diff("0", "1"), [lost]);
-    assert_eq!(diff("1", "3"), [json!(["gained", ["tor1"], ["10.1.2.0/25"], false])]);
-    assert!(diff("0", "3").is_empty());
+    // The link that was removed takes a share of both racks' packets.
+    let degraded = |from, to| json!(["degraded", [from], [to], false]);
+    let back = degraded("tor2", "10.1.1.0/24");
+    let gained = json!(["gained", ["tor1"], ["10.1.2.0/25"], false]);
+    let rest = degraded("tor1", "10.1.2.128/25 less its longer routes");
+    assert_eq!(diff("1", "3"), [rest, back.clone(), gained]);
+    assert_eq!(diff("0", "3"), [degraded("tor1", "10.1.2.0/24"), back]);
 
     let routes = |at| {
         cluster.run("show", &["tor1", "--at", at], "").exits(0).json()[0]["ops"]

@@ -132,7 +132,8 @@ fn so_is_a_second_way_to_the_outside_on_a_far_router() {
     let dir = tempfile::tempdir().unwrap();
     let a = ("a", "lan 10.1.1.1/24 fw 10.0.2.0/31 far 10.0.3.0/31", "default 10.0.2.1 fw");
     let b = ("b", "lan 10.1.2.1/24 fw 10.0.2.2/31", "default 10.0.2.3 fw");
-    let far = ("far", "isp 198.51.100.1/24 a 10.0.3.1/31", "default 10.0.3.0 a");
+    let far =
+        ("far", "isp 198.51.100.1/24 a 10.0.3.1/31", "10.1.0.0/16 10.0.3.0 a default 10.0.3.0 a");
     import(dir.path(), &[a, b, far, FIREWALL]);
     let [network, base] = [FILES[1], FILES[3]].map(|it| dir.path().join(it));
     let cluster = Cluster::start(&network, &[]);
