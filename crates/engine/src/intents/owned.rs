@@ -81,6 +81,21 @@ impl OwnedSubnets {
         })
     }
 
+    /// Whether a switch that exposes the subnet may deliver this class of it, after the open step.
+    pub(super) fn exposes(&self, watched: &Watched, class: &Class) -> bool {
+        let view = class.plane.view(Side::After);
+        let may_deliver = |&switch: &SwitchId| {
+            class.action(Side::After, switch).is_some_and(|it| delivers(class.plane, it))
+                || class.may_be_steered(view, switch)
+        };
+        let subnet =
+            watched.intent.matching.dst.map(|it| Dest { prefix: it.enclosing(), ..class.dest });
+        self.has_rewrites
+            || subnet
+                .and_then(|it| self.exposed.get(&it))
+                .is_some_and(|it| it.iter().any(may_deliver))
+    }
+
     /// Whether the open step could break one of them, alone or together with another step.
     pub fn may_matter(&self, plane: &Plane) -> bool {
         let is_met = |&area: &Area| self.within(area).next().is_some();
@@ -258,6 +273,30 @@ impl OwnedSubnets {
             .chain(filters.iter().map(|it| it.rule))
             .any(|it| delivers(plane, it))
     }
+}
+
+/// True only if every path that is delivered after the open step was there before it.
+pub(super) fn only_removes_paths(plane: &Plane) -> bool {
+    let (tables, delta) = (&plane.tables, &plane.tables.delta);
+    let ports = |switch, action: Option<ActionId>| {
+        let act = tables.switch(switch).actions.get(action?);
+        (act.does == Does::Forward).then_some(&act.ports)
+    };
+    let dead = |switch, side| &tables.switch(switch).wiring(side).dead;
+    !plane.is_edited()
+        && plane.rewrites.is_empty()
+        && delta.filters.is_empty()
+        && delta
+            .rewired
+            .iter()
+            .all(|&it| dead(it, Side::Before).minus(dead(it, Side::After)).is_empty())
+        && delta.groups.iter().all(|it| {
+            ports(it.switch, Some(it.action)).is_none_or(|own| own.minus(&it.before).is_empty())
+        })
+        && delta.routes.iter().all(|it| {
+            let both = ports(it.switch, it.actions.after).zip(ports(it.switch, it.actions.before));
+            both.is_some_and(|(after, before)| after.minus(before).is_empty())
+        })
 }
 
 /// Whether it may, with all ports up. A tunnel's end delivers what comes bare.

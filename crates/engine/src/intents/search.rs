@@ -115,6 +115,10 @@ impl Search<'_> {
                         let is_near = |switch| range.may_meet(watched, switch);
                         self.classes(moved.classes(part, headers, is_near), watched);
                     }
+                    Look::WhereExposed => {
+                        let is_exposed = |it: &Class| plane.intents.owned.exposes(watched, it);
+                        self.classes(part.classes(plane).filter(is_exposed), watched);
+                    }
                     Look::Everywhere => self.classes(part.classes(plane), watched),
                 }
             }

@@ -2,6 +2,7 @@
 
 use hopcheck_model::{Must, SwitchId};
 
+use super::owned::only_removes_paths;
 use super::places::Share;
 use super::range::Range;
 use super::spread;
@@ -15,6 +16,8 @@ pub(super) enum Look<'a> {
     Nowhere,
     /// To arrive is to be delivered, so only at the classes in which that may move.
     WhereMoved(&'a Range),
+    /// At the classes that a switch which isn't an owner may deliver.
+    WhereExposed,
     Everywhere,
 }
 
@@ -31,6 +34,9 @@ pub(super) fn sift<'a>(
     let exists = plane.view(Side::Before).network.has_vrf(part.dest.vrf);
     if !plane.settings.shortcuts || !exists {
         return Look::Everywhere;
+    }
+    if must == Must::Own {
+        return if only_removes_paths(plane) { Look::Nowhere } else { Look::WhereExposed };
     }
     if must.counts_ports() && plane.rewrites.is_empty() {
         let near = acting.iter().copied().filter(is_picked);
