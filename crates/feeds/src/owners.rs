@@ -11,12 +11,17 @@ use crate::special_addresses::is_forwarded;
 type Subnet = (VrfId, Prefix);
 
 impl Device {
-    /// Those of its edge ports, but for management and containers.
+    /// Those of its edge ports, but for management, containers and the ports that lead outside. Few networks
+    /// announce a provider's link, so another border rightly sends its packets out.
     pub fn connected_subnets(&self, network: &Network, switch: SwitchId) -> Vec<Owned> {
         let mut all = Vec::new();
+        let defaults = self.routes.iter().filter(|it| it.dst.length() == 0);
+        let exits = BTreeSet::from_iter(defaults.flat_map(|it| it.target.interfaces()));
         for (name, interface) in &self.interfaces {
             let faces_hosts = network.switch(switch).ports.get(name) == Some(&Port::Edge)
                 && interface.kind == InterfaceKind::Port
+                && !interface.leads_outside
+                && !exits.contains(name)
                 && !is_named_for_containers(name);
             let Some(vrf) = network.vrf_id(&interface.vrf()).filter(|_| faces_hosts) else {
                 continue;

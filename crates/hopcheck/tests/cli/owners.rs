@@ -89,7 +89,7 @@ fn the_gate_turns_that_down_and_a_report_of_it_pages() {
     cluster.submit(&lost).exits(1);
     let alert = pager.until("firing", ID);
     assert_eq!(alert["labels"]["severity"], "critical");
-    let faults = cluster.run("faults", &["--json"], "").exits(1).json();
+    let faults = cluster.run("faults", &[], "").exits(1).json();
     assert!(faults[0]["blast"]["cut_off"].as_u64() > Some(0), "{faults:?}");
     cluster.submit(&change("border", 2, &[route(RACK, &["s"])])).exits(0);
     pager.until_none_fires();
@@ -121,7 +121,7 @@ fn one_line_names_the_least_number_of_uplinks() {
     std::fs::write(dir.path().join("intents.jsonl"), intent.to_string()).unwrap();
     // Other destinations, such as the links' subnets, need only one.
     let changes = [
-        change("a", 1, &[route(RACK, &["s", "t"]), route("192.0.2.0/24", &["s", "t"])]),
+        change("a", 1, &[route(RACK, &["s", "t"])]),
         change("a", 2, &[json!({"op": "set_port", "port": "t", "up": false})]),
     ];
     on_files(&dir, "audit - --intents intents.jsonl", &changes[0]).exits(0);

@@ -131,6 +131,8 @@ pub fn operations(lines: &str, with_local: bool) -> BTreeSet<String> {
         let change: Value = serde_json::from_str(line).unwrap();
         let ops = change["ops"].as_array().unwrap().iter();
         let ops = ops.filter(|it| with_local || it["op"] != "set_local");
+        // An agent keeps the subnets that it has had, and can't tell which are announced.
+        let ops = ops.filter(|it| it["op"] != "set_owned");
         // Only an agent says that of a router with no rules.
         let ops = ops.filter(|it| it["lowered"] != true);
         // Only an import lists a daemon's routes, and remembers shuts.
