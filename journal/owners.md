@@ -25,6 +25,20 @@ In a healthy fabric a border has a route for each rack, and nothing is exposed. 
 
 The random comparison found one miss, at its 22nd seed: a tunnel's end delivers a bare packet, and the engine doesn't count it among the rewrites.
 
+CPU time of `check` on `larkspur` at a tenth of full size, the load and 20,000 changes, in one run each on a busy machine:
+
+| owners | seconds |
+|---|---|
+| None | 14.1 |
+| 1,511 racks' prefixes, and the 32,008 hosts that have moved to another rack | 17.3 |
+| Only the racks' prefixes, so the moved hosts stand as broken intents | 36.2 |
+
+So the target of a tenth more is missed. We didn't split the load from the wave, or try a cluster or full size.
+The last row at first got through 1,845 changes in 64 s, since each broad step walked every class of each exposed subnet. Two changes went in together: a step that only removes paths is passed over, and so is a class that no other switch delivers.
+A step that adds a path still walks the rest. The proof could spare those where only one switch delivers.
+
+The first live test had a right verdict and no page: the tracker's replay dropped operations that it didn't know. And a provider's link at first had an owner, so a second border's default route broke its intent.
+
 On a shard with rewrites every subnet counts as exposed, so overlays pay what declared intents cost.
 
 ## Uplinks
@@ -36,3 +50,9 @@ It leaves out headers with no port at all, or each lost rack would page a second
 
 The sweeps that pick a diff's classes tell only whether anything is delivered. Teaching them where would need a mask for each deliverer.
 So partial losses and moves are sought in every class of a small area, and in a large one only where a route was written.
+
+## Left
+
+- The cost above, and a test in a live FRR fabric with a real Alertmanager.
+- An agent with no import owns even the subnets that nobody announces, so those page if a default route takes them out.
+- A subnet that `import` left out gains no owner when it is announced later under an agent.

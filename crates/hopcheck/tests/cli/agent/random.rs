@@ -131,8 +131,7 @@ pub fn operations(lines: &str, with_local: bool) -> BTreeSet<String> {
         let change: Value = serde_json::from_str(line).unwrap();
         let ops = change["ops"].as_array().unwrap().iter();
         let ops = ops.filter(|it| with_local || it["op"] != "set_local");
-        // An agent keeps the subnets that it has had, and can't tell which are announced.
-        let ops = ops.filter(|it| it["op"] != "set_owned");
+        let ops = ops.filter(|it| with_local || it["op"] != "set_owned");
         // Only an agent says that of a router with no rules.
         let ops = ops.filter(|it| it["lowered"] != true);
         // Only an import lists a daemon's routes, and remembers shuts.
@@ -158,7 +157,9 @@ fn until_alike(
         assert_eq!(read(&model, "network.json"), read(first, "network.json"), "{done}");
         let imported = operations(&read(&model, "base.jsonl"), is_first);
         let shown = ROUTERS.map(|it| cluster.run("show", &[it], "").exits(0).stdout);
-        let reported = operations(&shown.concat(), is_first);
+        let mut reported = operations(&shown.concat(), is_first);
+        // An agent that had no import also owns the subnets that aren't announced.
+        reported.retain(|it| !it.contains("set_owned") || imported.contains(it));
         if imported == reported {
             return imported;
         }
