@@ -32,12 +32,18 @@ impl<T: Clone> Gate<T> {
     /// An edit goes alone.
     pub(crate) fn choose(&mut self, most: usize, view: &View<T>) -> Vec<Candidate<T>> {
         let (ahead, aside) = (self.line.ahead(), self.seqs_aside());
-        self.queue.end_delays(&self.pending, &self.installs, self.walks.room(view.now_us), view);
+        self.queue.end_delays(
+            &self.pending,
+            &self.installs,
+            self.walks.room(view.now_us, view.network),
+            view,
+        );
         self.queue
             .wake(view, &ahead, |it| ahead.seqs.get(&it.0) >= Some(&it.1) || aside.contains(&it));
         let halted = self.line.followable().filter(|it| !it.1).map(|(it, _)| it.submission());
         let halted = BTreeSet::from_iter(halted);
-        self.queue.resume(self.queue.order.halted().into_iter().filter(|it| !halted.contains(it)));
+        let stirred = self.queue.order.take_stirred(|it| halted.contains(it));
+        self.queue.resume(stirred);
         let unnumbered = self.line.followable().filter(|it| it.1 && it.0.candidate.turn.is_some());
         let attempts = unnumbered.map(|(it, _)| it.candidate.attempt).collect();
         let mut choice = Choice { chosen: Vec::new(), ahead, attempts, aside, halted, spots: None };
@@ -118,7 +124,9 @@ impl<T: Clone> Gate<T> {
                 let spots = choice.spots.get_or_insert_with(|| view.spots());
                 candidate.is_walked = spots.has_stall(candidate.asked, view.now_us);
                 let is_worth_it = || is_worth_it(&candidate.step, view.network);
-                if candidate.is_walked && !(is_worth_it() && self.walks.take(view.now_us)) {
+                if candidate.is_walked
+                    && !(is_worth_it() && self.walks.take(view.now_us, view.network))
+                {
                     self.queue.wait_for(Awaited::Walk, candidate);
                     return None;
                 }
