@@ -8,10 +8,10 @@ use crate::harness::{Cluster, Run, change, route};
 
 const RULES: &str =
     "*filter\n:FORWARD ACCEPT [0:0]\n-A FORWARD -m conntrack --ctstate INVALID -j DROP\nCOMMIT\n";
-const FILES: [&str; 4] = ["--network", "model/network.json", "--base", "model/base.jsonl"];
+pub const FILES: [&str; 4] = ["--network", "model/network.json", "--base", "model/base.jsonl"];
 
 /// A name, each port with its address, and each route with its gateway and port.
-type Router = (&'static str, &'static str, &'static str);
+pub type Router = (&'static str, &'static str, &'static str);
 
 const FIREWALL: Router = (
     "fw",
@@ -35,7 +35,7 @@ const FABRIC: [Router; 4] = [
     FIREWALL,
 ];
 
-fn import(dir: &Path, routers: &[Router]) {
+pub fn import(dir: &Path, routers: &[Router]) {
     for &(name, ports, gateways) in routers {
         let [ports, gateways] = [ports, gateways].map(|it| Vec::from_iter(it.split(' ')));
         let (mut interfaces, mut routes) = (String::new(), String::new());
@@ -132,7 +132,8 @@ fn so_is_a_second_way_to_the_outside_on_a_far_router() {
     let dir = tempfile::tempdir().unwrap();
     let a = ("a", "lan 10.1.1.1/24 fw 10.0.2.0/31 far 10.0.3.0/31", "default 10.0.2.1 fw");
     let b = ("b", "lan 10.1.2.1/24 fw 10.0.2.2/31", "default 10.0.2.3 fw");
-    let far = ("far", "isp 198.51.100.1/24 a 10.0.3.1/31", "default 10.0.3.0 a");
+    let far =
+        ("far", "isp 198.51.100.1/24 a 10.0.3.1/31", "10.1.0.0/16 10.0.3.0 a default 10.0.3.0 a");
     import(dir.path(), &[a, b, far, FIREWALL]);
     let [network, base] = [FILES[1], FILES[3]].map(|it| dir.path().join(it));
     let cluster = Cluster::start(&network, &[]);
