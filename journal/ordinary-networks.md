@@ -73,3 +73,16 @@ We also thought of keeping those filters out of the proof alone. That needs no f
 | 500 nodes with 3.6 million permits, 15 shards | 1.7 cores, 1.5 GB | 1.2 cores, 0.9 GB |
 
 The price is that the first VRF which is added to such a network waits for that fetch.
+
+## At a larger size, and what is left
+
+On fresh seeds, in 15 shards, with every verdict as its label says. None of this has been timed on a cluster.
+
+| | switches | cores | longest step | a template's edit, at the median |
+|---|---|---|---|---|
+| The eBGP region | 3,000 | 1.05 | 8 ms | 112 µs |
+| Leaf-spine sites, with 7.5 million rules | 5,902 | 0.23 | 1 ms | 54 µs |
+
+- **The backbone's fibre cut** is no cheaper. At 600 routers with 10,000 rules each, a core router's step takes up to 95 ms in 4 shards, and 7 ms of one shard's order. The profile is flat: marks are set, summed up and sifted for each class that a group moves. It needs work by action.
+- **`acl-tiers`** takes 2.3 cores in 3 of its 15 shards, and its longest steps half a second. There the sweep leaves 65 classes to the search before it gives up and the suspect is searched whole. The rule for split denies showed no clear gain on those shards (2.7 cores before).
+- **Nodes as routers** still pay for each edit in every shard.
