@@ -49,6 +49,20 @@ One mark at the border now stands for them. That took the same shard's longest s
 The trial of this idea spared the hosts' classes whenever an exit became odd. But an old exit may have stood for its layer's others in those classes. So only one that is new, or was odd already, spares them.
 Four bugs were planted in it. A scene of all short sequences caught two in 45 s, and the others took cases written by hand. All four are kept.
 
+### Tried, and not taken yet
+
+The pod's busiest replica still spends over half a second in bulk steps of more than 5 ms. These are single runs on seed 6702, with `experiments/backlogs/variants.patch` on c6f05bac.
+
+| pod | busiest replica, s | the wave's p90 and p99, ms | verifiers at most, GiB |
+|---|---|---|---|
+| As built | 6.5 | 303; 2,713 | 4.8 |
+| No re-proof between steps, while any is postponed | 5.3 | 179; 2,394 | 4.1 |
+| Nor within a step | 4.9 | 113; 1,472 | 4.1 |
+| That, and a backlog gets 4 of a verifier's 10 threads | 4.9 | 79; 998 | 4.0 |
+
+The third left a calm day at 11 ms. But with the fourth, the reboots had narrow steps of 824 ms in order, and a p99 of 2,058 ms, and that seed wasn't run as built.
+So it may be a trade, and wants alternating runs. Steps of 120 to 160 ms remain even with no re-proof at all, and weren't profiled.
+
 ## Wrong guesses
 
 - **That ports and `clear` were the slow steps in order.** A `clear` takes 12 ms. Its seconds were the re-proofs after it.
@@ -58,6 +72,8 @@ Four bugs were planted in it. A scene of all short sequences caught two in 45 s,
 
 ## Not done
 
+- **The targets.** Of the incidents that were run, only a lost spine keeps the p99 under 100 ms (77). `dragonfly` has 2.4 s. The pod's busiest verifier takes 2.2 to 2.4 times a calm day's memory, though all three together take under twice.
+  Its backlog hadn't ended 80 s after the wave, and three of its changes ran out of their budget.
 - **Ports in order.** A lost plane brings 11,000 to every shard within a second or two, at 300 to 500 µs each. Only applying them and parking them all gave 120 to 290 µs, and a shard's p99 went from 1.4 to 0.6 s, and another's from 2.8 to 1.5.
   That misses anyway, and lengthens the backlog, so it wasn't built. The upkeep itself has to get cheaper.
 - **A leaked VRF is still loaded on the line.** Every step of that VRF needs the leaking shard's answer, and that needs the tables. Parked, they would wait just as long.
