@@ -12,7 +12,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [slow-steps-by-cause](slow-steps-by-cause.md): stale marks, walks of the whole network, DSCP marking, tunnels and unmodelled rules.
 - [load-and-cleared-changes](load-and-cleared-changes.md), [real-dumps-on-the-new-engine](real-dumps-on-the-new-engine.md): its costs.
 - [audits-by-marks](audits-by-marks.md): an audit searches the proof's marks. Since then: [audits-on-a-bad-day](audits-on-a-bad-day.md), [diffs-of-many-changes](diffs-of-many-changes.md), [sweeps-on-snapshots](sweeps-on-snapshots.md).
-- [broad-steps-beside-outages](broad-steps-beside-outages.md): summaries of marks, and classes that are cleared by precedent.
+- [broad-steps-beside-outages](broad-steps-beside-outages.md): summaries of marks, and classes that are cleared by precedent. [incidents-by-action](incidents-by-action.md) replaces precedents with arguments near the change, and marks a dead action once.
 - [hangs-and-slowness](hangs-and-slowness.md): which known stalls are hangs, and memory under churn.
 - [snapshots](snapshots.md): slow steps are checked on copy-on-write snapshots.
 - [many-filters](many-filters.md): what made networks with many ACLs slow, and what still does.
