@@ -57,7 +57,7 @@ The last was kept. It counts as a failed proof, so the wait doubles, and the fif
 
 ## Exactness
 
-Half a million random steps agreed with the from-scratch checker, over four builds, and about a tenth of them had audits. That is far from the 50 million that we want.
+1.2 million random steps agreed with the from-scratch checker, over four builds, and 0.7 million of them on the last. Only about 40,000 had audits. That is far from the 50 million that we want.
 `experiments/operators/outages.py` writes small fabrics in mid-incident for `--around`.
 
 Of 62 new guards, 44 fail a kept case when they are left out, and four are argued to be redundant. **These have no case,** and aren't in `guards.txt`:
