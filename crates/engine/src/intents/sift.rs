@@ -2,6 +2,7 @@
 
 use hopcheck_model::{Must, SwitchId};
 
+use super::owned::only_removes_paths;
 use super::places::Share;
 use super::range::Range;
 use super::spread;
@@ -15,6 +16,8 @@ pub(super) enum Look<'a> {
     Nowhere,
     /// To arrive is to be delivered, so only at the classes in which that may move.
     WhereMoved(&'a Range),
+    /// At the classes that a switch which isn't an owner may deliver.
+    WhereExposed,
     Everywhere,
 }
 
@@ -32,7 +35,10 @@ pub(super) fn sift<'a>(
     if !plane.settings.shortcuts || !exists {
         return Look::Everywhere;
     }
-    if must == Must::Spread && plane.rewrites.is_empty() {
+    if must == Must::Own {
+        return if only_removes_paths(plane) { Look::Nowhere } else { Look::WhereExposed };
+    }
+    if must.counts_ports() && plane.rewrites.is_empty() {
         let near = acting.iter().copied().filter(is_picked);
         let may_find = spread::may_find(plane, walker, (watched, part), near, true);
         walker.hits.intent_spread_by_route += u64::from(!may_find);
