@@ -3,7 +3,7 @@
 //! The shards have to walk those paths, which costs a hundred times what most judgements do. It only
 //! spares a candidate the wait for stalls that don't concern it. So it gets a bounded share of the
 //! gate's time, and a candidate that misses its turn is judged without it once those stalls are over.
-//! In a large network, one that a report gets in the way of loses its turn.
+//! In a large network, one that a report gets in the way of loses its turn, and dry runs take turns too.
 
 use hopcheck_model::{Network, Step};
 
@@ -60,6 +60,10 @@ impl Walks {
         }
         self.taken += usize::from(has_room);
         has_room
+    }
+
+    pub fn are_under_way(&self) -> bool {
+        self.taken > 0
     }
 
     pub fn note_given_up(&mut self) {
