@@ -68,6 +68,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [one-measured-time](one-measured-time.md), [time-that-does-not-step](time-that-does-not-step.md), [doubted-spans](doubted-spans.md), [sign-offs-in-an-outage](sign-offs-in-an-outage.md): one measured clock.
 - [doubts-and-rewinds](doubts-and-rewinds.md), [no-silent-endings](no-silent-endings.md): suspicions, and how each ends.
 - [spans](spans.md), [waiting-changes](waiting-changes.md): a step has an earliest and a latest time, and a wait alters neither.
+- [stalls-on-the-path](stalls-on-the-path.md): no report waits for a walk, and no message costs a scan.
 - [close-changes](close-changes.md), [crowds](crowds.md): every order that the clocks allow, and why no fault is missed.
 - [rewind-costs](rewind-costs.md), [late-findings-on-time](late-findings-on-time.md), [timed-waves-on-the-new-engine](timed-waves-on-the-new-engine.md): keeping rewinds cheap.
 
