@@ -52,9 +52,17 @@ That tail wasn't traced. My guess is the reservations when a long stall ends, an
 `bench --job day` didn't end within 170 s at full size, for a wave of 30 s, and kept 30 cores busy. Nor did it end without engineers, nor did a wave with only dry runs and watchers added.
 Dry runs had no ration, so 300 a second were each walked for some 50 stalled switches. They now take turns as gated changes do. So beside stalls they take seconds, where the goal is one.
 
+| scale 0.03, 2,000 timed changes and 100 dry runs a second, one run each on four busy cores | the wave's p99 | dry runs' median | verifiers' cores |
+|---|---|---|---|
+| Each dry run is walked | 21.6 s | 21 s | 1.7 |
+| They take turns | 96 ms | 6 s | 0.35 |
+
+The full-size day wasn't run again. A small one (scale 0.003, 300 changes a second, no engineers, the same cores) ends with no answer missing, but far from its goals:
+ungated changes had a p99 of 4.4 s, and gated ones a median of 25 s. Its pod's page wasn't seen within the run. A lost rack's was, after 6.2 s.
+
 ## What is left
 
 - Trace the ungated tail, as above. If it is those reservations, admit a released backlog in smaller rounds.
 - Walks must get cheap for a gated change or a dry run to wait only for the stalls that it depends on. Half their time is in making sets, and `first_met` could stop at the first stalled switch that all headers reach.
-- The day has no check for phantoms or misses, since a gated change has no true time. Its pager has yet to time a page.
+- The day has no check for phantoms or misses, since a gated change has no true time. Its pager knows a page by the eight destinations that an alert shows, so find out whether the pod's was late or only unrecognised.
 - A gated wave pays for the new index. That wasn't measured.
