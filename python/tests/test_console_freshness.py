@@ -113,9 +113,10 @@ def test_a_search_by_result_lists_what_was_judged_before_the_verifiers_died(
     client.submit(flapping(2, 1), deadline_ms=1000)
     page.shows("header", "Position2")
     page.shows("#health", "Not ready")
+    page.shows("#doubts", "Verdicts owed: 1")
     page.choose("#history [name=result]", 2)
     page.click("#history button")
-    page.shows("#found-note", "1 found. Changes after position 1 have no verdict yet.")
+    page.shows("#found-note", "1 found. Verdicts are owed (1), and may have that result.")
 
 
 def test_a_dead_node_is_named_while_a_fault_pages(page: Page, cluster: Cluster) -> None:

@@ -11,10 +11,10 @@ Their own exits and the remaining outer ones then differ with no mark, and a rou
 | case, for `hopcheck-compare --case` | shows |
 |---|---|
 | [odd-exit-false-safe.txt](odd-exit-false-safe.txt) | The wrong verdict, on default settings. Its 200 idle switches keep the check of marks from failing first |
-| [odd-exit-hides-the-one-that-stood-for-all.txt](odd-exit-hides-the-one-that-stood-for-all.txt) | The missing mark, on four switches with tiny limits |
-| [odd-exit-comes-as-a-filter-goes.txt](odd-exit-comes-as-a-filter-goes.txt) | The same, where the outer exit is a filter that goes in that step |
+| [odd-exit-hides-the-one-that-stood-for-all.txt](../../../crates/compare/tests/cases/odd-exit-hides-the-one-that-stood-for-all.txt) | The missing mark, on four switches with tiny limits |
+| [odd-exit-comes-as-a-filter-goes.txt](../../../crates/compare/tests/cases/odd-exit-comes-as-a-filter-goes.txt) | The same, where the outer exit is a filter that goes in that step |
 
-The guard that was proposed, and not tried: in `review_odd_exit`, a new end is unfelt only if the switch's route for that prefix was no exit before the step, and the step edits none of its filters.
+It is mended by the guard that the reader proposed: in `review_odd_exit`, a new end is unfelt only if the switch's route for that prefix was no exit before the step, and the step edits none of its filters.
 
 ## Read and tried, with no mismatch
 

@@ -12,7 +12,7 @@ use hopcheck_signon::{CodeFlow, Verifier};
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Answer, Problem, Shared, cookies, object};
+use super::{Answer, Nothing, Problem, Shared, cookies, object};
 use crate::Gateway;
 use crate::questions::json;
 use crate::server::Peer;
@@ -44,11 +44,14 @@ fn flow_cookie(state: &str) -> String {
     format!("flow-{}", state.get(..8).unwrap_or_default())
 }
 
-pub(super) async fn registration(State(gateway): Shared) -> Answer {
+pub(super) async fn registration(State(gateway): Shared, _: Query<Nothing>) -> Answer {
     Ok(object(json(&verifier(&gateway)?.registration)))
 }
 
-pub(super) async fn caller(Extension(Peer { caller, .. }): Extension<Peer>) -> Answer {
+pub(super) async fn caller(
+    Extension(Peer { caller, .. }): Extension<Peer>,
+    _: Query<Nothing>,
+) -> Answer {
     let (name, roles) = (caller.name(), caller.access.roles());
     Ok(object(json!({"name": name, "roles": roles, "signed_in": caller.is_person()}).to_string()))
 }

@@ -86,9 +86,20 @@ impl Routes {
         if is_odd {
             self.ends.odd.0.insert((layer, id));
         }
-        // Any other may have stood for the layer's exits in the classes inside.
-        is_odd && (was_odd || is_new)
+        // Any other, or one that this hides, may have stood for a layer's exits in the classes inside.
+        is_odd && if is_new { !may_have_been_an_exit(tables, layer, id) } else { was_odd }
     }
+}
+
+/// For a layer's packets, before the open step.
+fn may_have_been_an_exit(tables: &Tables, layer: LayerId, id: SwitchId) -> bool {
+    let switch = tables.switch(id);
+    let was_one = |(_, old)| {
+        is_exit(switch, old)
+            || tables.ports(Side::Before, id, old).meets(&switch.wiring(Side::Before).edges)
+    };
+    !tables.delta.filters_of(id).is_empty()
+        || tables.longest(Side::Before, &tables.layers.chain(layer), id).is_some_and(was_one)
 }
 
 fn first_exit(tables: &Tables, id: SwitchId, action: ActionId) -> Exit {
