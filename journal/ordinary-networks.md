@@ -36,15 +36,13 @@ An earlier try kept racks whose null route lay behind a fork out of zones of the
 The generator's sites were cleared, so we varied them: ACLs on the way out, subnets that are null routes, gateways on every leaf, templates for any destination, and a link between each pair of leaves.
 Such a link has no ACL, so the rack's ACL wasn't on all its links, and the 65 cores were back.
 
-A rack's ACL may now leave out links to other racks. Its exits keep their colour, and a rule that sends a class to one by such a link marks the rack for that class. When the class is next proved afresh, the ACL goes into its colours, and the mark goes.
-That gives 0.22 cores. A final deny on any switch with edge ports now also gets a zone, so a rack that relays one prefix by mistake doesn't mark every header.
+A rack's ACL may now leave out links to other racks. Its zone then goes into the colours upstream, as any other does.
+We first let its exits keep their colour, and marked the rack where a rule led to it by such a link. That gave 0.22 cores, and **missed a finding**: the sweep's floor took a path that had passed the ACL by, before the step, to have met it.
+Variations of its own kept cases found that (`rack-passed-by-before-the-step`), and it is taken out. It could come back if the floor never stopped at such a rack. A final deny on any switch with edge ports now also gets a zone, so a rack that relays one prefix by mistake doesn't mark every header.
 
 | condition | the case that fails without it |
 |---|---|
 | A null route of an exit's colour may deny | `null-route-behind-a-racks-acl` |
-| A route by a link that lacks the ACL marks the rack | `route-past-a-racks-acl` |
-| So does a filter | `filter-past-a-racks-acl` |
-| A filter for edge ports with one such next hop is checked in every class | None found. It doesn't fork, so this may be redundant |
 | An audit asks about the ACL before a null route whose class only a filter delivers | None found. That filter's own marks seem to cover it |
 
 **Not done:** an address that every leaf delivers for itself, and that no route leads to, still has a mark on each leaf whose ACL differs. Only steps that touch it pay: 2 ms for a change of uplinks at 600 switches.

@@ -4,11 +4,8 @@
 //! other switch's colour has it, so it needs to be like no other ACL, and gets a zone of its own. An edit
 //! of it then makes no mark. Any sorting into zones is sound, so a stub that begins to relay only costs marks.
 //!
-//! A stub's exits and null routes have [`Colour::EXIT`](super::Colour::EXIT), which leaves its `in` ACL out. So:
-//!
-//! - A null route's mark says that it may deny.
-//! - Where a rule sends a class to such a state by a link that lacks the ACL, the stub is marked as uneven.
-//!   Any other path to it passes the ACL that its exits are compared with.
+//! A stub's exits and null routes have [`Colour::EXIT`](super::Colour::EXIT), which leaves its `in` ACL out.
+//! So a null route's mark says that it may deny. With a link that lacks the ACL, it has ordinary colours.
 
 use hopcheck_model::SwitchId;
 use hopcheck_tables::{Does, PortId, PortMask, Side, Tables, User};
