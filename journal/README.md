@@ -12,7 +12,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [slow-steps-by-cause](slow-steps-by-cause.md): stale marks, walks of the whole network, DSCP marking, tunnels and unmodelled rules.
 - [load-and-cleared-changes](load-and-cleared-changes.md), [real-dumps-on-the-new-engine](real-dumps-on-the-new-engine.md): its costs.
 - [audits-by-marks](audits-by-marks.md): an audit searches the proof's marks. Since then: [audits-on-a-bad-day](audits-on-a-bad-day.md), [diffs-of-many-changes](diffs-of-many-changes.md), [sweeps-on-snapshots](sweeps-on-snapshots.md).
-- [broad-steps-beside-outages](broad-steps-beside-outages.md): summaries of marks, and classes that are cleared by precedent.
+- [broad-steps-beside-outages](broad-steps-beside-outages.md): summaries of marks, and classes that are cleared by precedent. [incidents-by-action](incidents-by-action.md) replaces precedents with arguments near the change, and marks a dead action once.
 - [hangs-and-slowness](hangs-and-slowness.md): which known stalls are hangs, and memory under churn.
 - [snapshots](snapshots.md): slow steps are checked on copy-on-write snapshots.
 - [many-filters](many-filters.md): what made networks with many ACLs slow, and what still does.
@@ -68,6 +68,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [one-measured-time](one-measured-time.md), [time-that-does-not-step](time-that-does-not-step.md), [doubted-spans](doubted-spans.md), [sign-offs-in-an-outage](sign-offs-in-an-outage.md): one measured clock.
 - [doubts-and-rewinds](doubts-and-rewinds.md), [no-silent-endings](no-silent-endings.md): suspicions, and how each ends.
 - [spans](spans.md), [waiting-changes](waiting-changes.md): a step has an earliest and a latest time, and a wait alters neither.
+- [stalls-on-the-path](stalls-on-the-path.md): no report waits for a walk, and no message costs a scan.
 - [close-changes](close-changes.md), [crowds](crowds.md): every order that the clocks allow, and why no fault is missed.
 - [rewind-costs](rewind-costs.md), [late-findings-on-time](late-findings-on-time.md), [timed-waves-on-the-new-engine](timed-waves-on-the-new-engine.md): keeping rewinds cheap.
 
@@ -94,6 +95,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 
 - [real-feeds](real-feeds.md), [agent-and-import](agent-and-import.md): one translation for every format.
 - [reading-dumps-exactly](reading-dumps-exactly.md), [vendor-dumps](vendor-dumps.md), [rules-that-do-less-than-they-say](rules-that-do-less-than-they-say.md), [packets-that-no-question-names](packets-that-no-question-names.md): what isn't understood is unmodelled.
+- [owners](owners.md): the intent that each imported subnet has built in.
 - [changes-by-hand](changes-by-hand.md), [readers-of-devices](readers-of-devices.md), [stateful-rules](stateful-rules.md): what a change does beyond its words, and what is known to be harmless.
 - [lowered-filters](lowered-filters.md): imported filters can't be edited.
 - [one-step-between-dumps](one-step-between-dumps.md), [agent-small-fixes](agent-small-fixes.md): smaller decisions.
@@ -101,6 +103,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 ## Security
 
 - [credentials](credentials.md), [revocations](revocations.md), [access-by-role](access-by-role.md): what a credential may do, and for how long.
+- [other-vendors](other-vendors.md): what SuzieQ and Junos leave out, and what `import` does about it.
 - [sign-on](sign-on.md): tokens and roles for people, and what a maintenance window holds back.
 
 ## Testing

@@ -12,15 +12,18 @@ mod files;
 mod forwarding;
 mod frr;
 mod import;
+mod junos;
 pub mod linux;
 mod listed;
 mod local;
 mod lower;
 mod missing;
 mod ovs;
+mod owners;
 mod policy;
 mod sonic;
 mod special_addresses;
+mod suzieq;
 
 pub use absent_vrfs::AbsentVrfs;
 pub use device::{Declarations, Device, Interface, InterfaceKind, Resolution};

@@ -11,6 +11,7 @@
 
 use crate::bdd::Bdd;
 use crate::cut::Cut;
+use crate::decide::Question;
 use crate::exact::Exact;
 use crate::findings::{Finding, findings};
 use crate::graph::{Graph, NodeId, Start};
@@ -19,7 +20,7 @@ use crate::intents::{self, Places};
 use crate::sets::Sets;
 use foldhash::HashMap;
 use hopcheck_model::{
-    Action, End, Intent, Key, Kind, Match, Must, Op, Port, Prefix, Stage, Step, SwitchId,
+    Action, End, Intent, Key, Kind, Match, Op, Port, Prefix, Stage, Step, SwitchId,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -80,7 +81,7 @@ impl<'a> Downstream<'a> {
         });
         let all = step.changes.iter().map(|change| change.switch).chain(peers);
         let changed = all.filter(|&switch| network.has_switch(switch)).collect();
-        let is_plain = !rewrites.any || (!rewrites.beyond_tunnels && cuts[0].intents.is_empty());
+        let is_plain = !rewrites.any || (!rewrites.beyond_tunnels && !cuts[0].has_intents());
         (step.edits.is_empty() && is_plain).then_some(Downstream { cuts, changed, known })
     }
 
@@ -91,8 +92,8 @@ impl<'a> Downstream<'a> {
         let headers = sets.any(altered.iter().map(|it| it.headers));
         let headers = sets.whole_slices(headers);
         let (block, tunnels) = (sets.block, self.tunnel_headers(sets));
-        let intents: Vec<_> =
-            self.cuts[0].intents.iter().filter(|it| block.may_meet(&it.matching)).collect();
+        let intents = Question::new(Some(self.cuts[0]), self.cuts[1]).intents(block.range);
+        let intents: Vec<_> = intents.iter().filter(|it| block.may_meet(&it.matching)).collect();
         let explore = |cut, sets: &mut Sets| {
             let states = altered.iter().map(|it| it.state.clone());
             let (graph, nodes) = Graph::from(cut, sets, states, headers);
@@ -273,7 +274,7 @@ fn marks(
         let places = Places(&graph.cut.network, intent);
         let ports = graph.cut.network.switch(*switch).edge_ports().map(|it| Some(it.as_str()));
         let is_picked = [None].into_iter().chain(ports).any(|port| places.picks(*switch, port));
-        if intent.must == Must::Spread && is_picked && *arrival == Arrival::None {
+        if intent.must.counts_ports() && is_picked && *arrival == Arrival::None {
             return None;
         }
         if altered.is_passed || is_picked {

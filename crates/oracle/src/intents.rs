@@ -3,6 +3,7 @@
 use crate::bdd::Bdd;
 use crate::findings::{Finding, Site};
 use crate::graph::{Graph, NodeId, PerNode, Start};
+use crate::hop::{Move, State};
 use crate::sets::Sets;
 use hopcheck_model::{End, Intent, Kind, Must, Network, Place, Row, SwitchId};
 use std::collections::BTreeMap;
@@ -25,8 +26,16 @@ impl Places<'_> {
         start.is_entry && self.picks(start.switch, start.port.map(|port| port.as_str()))
     }
 
+    /// For a subnet with owners, whether it is delivered elsewhere.
     pub fn arrives(&self, switch: SwitchId, end: End, out: Option<&str>) -> bool {
-        end == End::Delivered && self.among(self.1.to.as_deref(), switch, out)
+        end == End::Delivered
+            && self.among(self.1.to.as_deref(), switch, out) != (self.1.must == Must::Own)
+    }
+
+    /// For a subnet with owners: whether a move delivers one of its packets elsewhere.
+    pub fn misdelivers(&self, state: &State, step: &Move<NodeId>) -> bool {
+        step.to.is_err_and(|end| self.arrives(state.switch, end, step.out))
+            && self.1.still_holds(step.leaving.as_ref().unwrap_or(&state.stack)[0].fields.dst)
     }
 
     pub fn is_via(&self, switch: SwitchId) -> bool {
@@ -50,6 +59,13 @@ pub(crate) fn rests_on(graph: &Graph, sets: &mut Sets, places: Places) -> Vec<Pe
             vec![fails.collect(), graph.leading_to(sets, &arriving)]
         }
         Must::NotReach | Must::Agree => vec![graph.leading_to(sets, &arriving)],
+        Must::Own => {
+            let here = Vec::from_iter(graph.nodes.iter().map(|node| {
+                let moves = node.moves.iter().filter(|it| places.misdelivers(&node.state, it));
+                sets.any(moves.map(|it| it.when))
+            }));
+            vec![graph.leading_to(sets, &here)]
+        }
         Must::Pass => {
             vec![graph.leading_through(sets, &arriving, |state| !places.is_via(state.switch))]
         }
@@ -58,7 +74,7 @@ pub(crate) fn rests_on(graph: &Graph, sets: &mut Sets, places: Places) -> Vec<Pe
                 graph.nodes.iter().map(|node| Bdd::constant(places.is_via(node.state.switch)));
             vec![graph.leading_to(sets, &via.collect::<Vec<_>>())]
         }
-        Must::Spread => Vec::new(),
+        Must::Spread | Must::Uplinks => Vec::new(),
     }
 }
 
@@ -90,15 +106,15 @@ pub(crate) fn findings(
             }
             paths.swap_remove(0)
         }
-        Must::NotReach | Must::Pass | Must::Avoid => paths.swap_remove(0),
+        Must::NotReach | Must::Own | Must::Pass | Must::Avoid => paths.swap_remove(0),
         Must::Agree => {
             let from_some = sets.any(entries.iter().map(|entry| paths[0][entry.node]));
             paths[0].iter().map(|&arrives| sets.minus(from_some, arrives)).collect()
         }
-        Must::Spread => {
+        Must::Spread | Must::Uplinks => {
             let picks = |start: &&Start| start.port.is_none() && places.picks(start.switch, None);
             for start in graph.starts.iter().filter(picks) {
-                for (ports, headers) in (1..).zip(too_few(graph, sets, start.node, intent.ports)) {
+                for (ports, headers) in (1..).zip(too_few(graph, sets, start.node, intent)) {
                     add(sets, Row::At, Site::Spread(start.switch, ports), headers);
                 }
             }
@@ -110,9 +126,9 @@ pub(crate) fn findings(
     }
 }
 
-/// For each n from 1 to `most`, the headers that leave a node's switch by fewer than n ports, and
+/// For each n from 1 to the intent's `ports`, the headers that leave a node's switch by fewer than n ports, and
 /// are neither delivered there nor denied by an action.
-fn too_few(graph: &Graph, sets: &mut Sets, start: NodeId, most: u32) -> Vec<Bdd> {
+fn too_few(graph: &Graph, sets: &mut Sets, start: NodeId, intent: &Intent) -> Vec<Bdd> {
     let mut ports = BTreeMap::<&str, Bdd>::new();
     let mut excused = Bdd::FALSE;
     let mut seen = BTreeMap::from([(start, Bdd::TRUE)]);
@@ -137,13 +153,14 @@ fn too_few(graph: &Graph, sets: &mut Sets, start: NodeId, most: u32) -> Vec<Bdd>
             }
         }
     }
-    let mut at_least = vec![Bdd::FALSE; most as usize + 1];
+    let mut at_least = vec![Bdd::FALSE; intent.ports as usize + 1];
     at_least[0] = Bdd::TRUE;
     for leaving in ports.into_values() {
         for count in (1..at_least.len()).rev() {
             at_least[count] = sets.choose(leaving, at_least[count - 1], at_least[count]);
         }
     }
-    let counted = sets.not(excused);
+    let leaving = if intent.must == Must::Uplinks { at_least[1] } else { Bdd::TRUE };
+    let counted = sets.minus(leaving, excused);
     at_least[1..].iter().map(|&enough| sets.minus(counted, enough)).collect()
 }

@@ -22,9 +22,9 @@ pub(crate) fn broken_for_blind(
 ) -> Option<SwitchId> {
     let intents = &class.plane.intents;
     // `spread` looks no further than a switch's own ports.
-    let is_far_reaching = |must| must != Must::Spread;
+    let is_far_reaching = |must: Must| !must.counts_ports();
     if altered.iter().any(|it| !it.tunnelled.is_empty())
-        && intents.declared.iter().any(|it| is_far_reaching(it.must))
+        && intents.iter().any(|it| is_far_reaching(it.must))
     {
         // Any intent's packets may be inside.
         let tunnelled = Vec::from_iter(altered.iter().map(|it| (it.state, it.tunnelled)));

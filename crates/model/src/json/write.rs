@@ -1,6 +1,6 @@
 //! Writes the model in the formats that the parsers read.
 
-use crate::{Action, Change, Edit, Expect, Intent, Interval, Match, Must, Network, Op, Place};
+use crate::{Action, Change, Edit, Expect, Intent, Interval, Match, Network, Op, Place};
 use crate::{Claim, Fields, Hook, Leads, Prefix, Rewrite, Seq, Stage, Subject, Switch, VrfId};
 use crate::{DaemonRoutes, DumpedPort, Family, Routing};
 use serde::ser::{Serialize, SerializeMap, Serializer};
@@ -145,6 +145,8 @@ object!(Op, |network, op, map| {
         Op::SetPort { .. } => ("set_port", None),
         Op::SetLocal(local) => ("set_local", Some(&local.id)),
         Op::DeleteLocal { id } => ("delete_local", Some(id)),
+        Op::SetOwned(owned) => ("set_owned", Some(&owned.id)),
+        Op::DeleteOwned { id } => ("delete_owned", Some(id)),
         Op::SetInterfaces(_) => ("set_interfaces", None),
         Op::Clear => ("clear", None),
         Op::SetUnmodelled(rule) => ("set_unmodelled", Some(&rule.id)),
@@ -161,6 +163,7 @@ object!(Op, |network, op, map| {
             route_key(&mut map, network, (local.vrf, local.dst))?;
             optional(&mut map, "link", local.is_link.then_some(true))?;
         }
+        Op::SetOwned(owned) => route_key(&mut map, network, (owned.vrf, owned.dst))?,
         Op::SetInterfaces(all) => map.serialize_entry("interfaces", all)?,
         Op::SetGroup { ports, .. } => map.serialize_entry("ports", ports)?,
         Op::SetFilter(own) => filter(&mut map, network, own)?,
@@ -356,7 +359,7 @@ object!(Intent, |network, intent, map| {
     optional(&mut map, "except", list(network, &intent.except))?;
     optional(&mut map, "to", intent.to.as_ref().and_then(|to| list(network, to)))?;
     optional(&mut map, "via", list(network, &intent.via))?;
-    optional(&mut map, "ports", (intent.must == Must::Spread).then_some(intent.ports))?;
+    optional(&mut map, "ports", intent.must.counts_ports().then_some(intent.ports))?;
 });
 
 object!(Place, |_, place, map| {
