@@ -171,9 +171,10 @@ def test_a_search_by_result_until_a_time_waits_for_no_verifier(
     client.submit(flapping(2, 1), deadline_ms=1000)
     page.shows("header", "Position2")
     page.shows("#health", "Not ready")
+    page.shows("#doubts", "Verdicts owed: 1")
     page.choose("#history [name=result]", 2)
     page.type("history", until="0s ago\n")
-    page.shows("#found-note", "1 found. Changes after position 1 have no verdict yet.")
+    page.shows("#found-note", "1 found. Verdicts are owed (1), and may have that result.")
 
 
 def test_each_cleared_fault_of_one_change_has_its_witness(
