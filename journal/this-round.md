@@ -3,9 +3,71 @@
 The round grows the system, and has four sessions. All helpers and testers are models.
 [finds/open.tsv](finds/open.tsv) lists the open bugs that have scripts, and CI runs them as expected failures.
 
+## Session 2 of 4 (2027-01-10): the last wrong answers, stalls, the engine, and operators
+
+Until minute 87 six people closed the wrong answers and wrong pages. Others worked only on faults that stop the main job, on generators and on sign-on. So speed work had about 45 minutes, and **most targets are missed.**
+
+| work | design | state |
+|---|---|---|
+| Wrong answers and pages | [waiting-changes](waiting-changes.md), [stateful-rules](stateful-rules.md), [changes-by-hand](changes-by-hand.md), [when-a-lapse-ends](when-a-lapse-ends.md), [sweeps-without-budgets](sweeps-without-budgets.md), [severity-for-each-destination](severity-for-each-destination.md) | None is known. Testers: [reopenings15](finds/reopenings15/FINDS.md), [pages15](finds/pages15/FINDS.md). The stateful rules had a second reading of their tests, and no tester |
+| Owed verdicts | [owed-verdicts](owed-verdicts.md) | In every interface. [An independent record](finds/record15/FINDS.md) held in 11 runs |
+| The backlog | [backlogs](backlogs.md) | Tiers, the trail and re-proofs off the line. Ports, `clear`, bulk steps and a leak's load are still on it |
+| Ordinary networks | [ordinary-networks](ordinary-networks.md) | The eBGP region and the sites take 1.0 and 0.2 cores in the engine alone. Fibre cuts, `acl-tiers` and nodes as routers are left |
+| Incidents | [incidents-by-action](incidents-by-action.md) | The descent and dead actions are in. No atlas |
+| The quick walk | On the branch `s2-lapses` (18d061c0), with its journal file | 1 to 1.9 times, for an aim of 20. **Not merged:** nobody had read it, and its suites hadn't ended |
+| The path | [stalls-on-the-path](stalls-on-the-path.md) | Timed: 77 ms at 50,000 a second. With a tenth gated: 292 ms. `--job day` exists, and didn't end in 170 s at full size |
+| Owners | [owners](owners.md) | Part 1, at +23% where +10% was asked. No incidents or what-if |
+| Sign-on, vendors, Helm | [sign-on](sign-on.md), [other-vendors](other-vendors.md) | All three parts. A full-size store would take 27 GiB for 8, and the chart and image never ran on their platforms |
+
+### What comes next
+
+1. **Read and soak the new shortcuts before adding any.** Three of them could give a false `safe`, and all three reached main. One was found by [reading](finds/shortcuts15/FINDS.md), and two by runs that their author hadn't made before handing in.
+   Fourteen conditions of the descent have no failing case. Variations of the kept cases (`--around`) found what fresh seeds didn't.
+2. **A lost pod still stops the main job** on some seeds: see the table. On one profile `Site::is_hidden` took 46%. Find out whether the descent or the guard on odd exits made it worse, since it had 1.5 to 2.7 s before them.
+3. **Audits and sweeps** after a broad `expect` take minutes at a twentieth of full size, and no longer have a budget. No alert ends during a backlog. Both stand in the way of issue 70's 10 s and of the real day.
+4. Diffs and traces on replicas, the rate, gray failures and sites are untouched. So are `leak` and the draws. The calm p50 is still 5 ms against 3.
+5. Session 3 tests on real machines. Write its questions here first.
+6. Decide on the quick walk: merge it, or move it to `experiments/`.
+
+### The scoreboard
+
+Full size, on a quiet 32-core machine, with 10 s of patience after the wave. Single runs on fresh seeds, checked against the labels and not from scratch. None was wrong. Over a third of an incident's labels are open.
+
+| a81e34d8 | seed | p50, ms | p99, ms | unanswered, of about 285,000 |
+|---|---|---|---|---|
+| `pod` | 15102 | 24 | Endless | 39,663 |
+| `plane` | 15103 | 105 | 4,931 | 5,584 |
+| `reboots` | 15105 | 206 | 4,650 | 1,792 |
+| `bad-default` | 15104 | 16 | 823 | 968 |
+| `bad-acl` | 15106 | 17 | 787 | 772 |
+| Calm `larkspur` | 15107 | 5.3 | 11.7 | 0 |
+
+Each incident's own p99 was endless. On 97d9c272 the pod left 67% unanswered, the plane 75% and the bad default route 45%. Those weren't run again in turn.
+
+### Checks that are owed
+
+- Session 1's list below still stands, but for the altered paging tests and the judge's leniency after `HopcheckUnchecked`.
+- Nobody has read the lead's altered tests of the console's searches, which now expect an owed verdict, or those that owners altered.
+- Someone must try every call under every role. Owners have met no live FRR fabric, and no timed reports.
+- The gate's rules for networks of over 500 switches have no test. Most tests of new features weren't seen to fail.
+- The older scripts weren't run on the last build. Of class 3, the leak's still fails.
+- A default exit by hand in another VRF counts for a stateful router only from the next import or report. We hold that to be under the assumption about ways beyond edge ports.
+
+### Formats
+
+- **Last variants:** `Claim::Volatile` and `Unshut` (1cf8d88d), `Bypass` (84862ca9) and `Outside` (c7792e0c); `Reason::Owed` (acbb1a6e); `Purpose::Maintenance` and `Access::OnCall` (718f206f); `Op::SetOwned` and `DeleteOwned`, `Table::Owned` and `Must::Uplinks` (44838feb).
+- **The ledger:** the manifest's last field `owed`, and a notice's `settled` (a66d8f16).
+- **JSON:** an excuse's `only` (e07fa131), and the debts' `has_shuts` and the origin `Denied` (51c10686).
+
+### Lessons
+
+- Session 1's last commit passed CI here and failed it later, on a real race: the proxy didn't gate an atomic batch again after a new VRF. It showed once in about 100 runs on starved cores.
+- One benchmark machine for eight people meant that three never got it. Hand out turns.
+- Beside eight helpers CI takes half an hour. It still found a phantom that a fix had brought.
+
 ## Session 1 of 4 (2027-01-10): the known losses and wrong answers
 
-Eight packages and the console were mended, and each package had a fresh tester. **The work isn't finished:** [the known issues](../docs/known-issues.md) still list wrong answers and missed pages that have a possible fix.
+Eight packages and the console were mended, and each package had a fresh tester. The table's last column was closed in session 2, but for gating again and seed 60207, which are slowness.
 No speed work was done. [Where the time goes](where-the-time-goes.md) has the first table.
 
 | package | design | tester | mended from the tester's finds | left open |
@@ -18,15 +80,6 @@ No speed work was done. [Where the time goes](where-the-time-goes.md) has the fi
 | Readers of devices | [readers-of-devices](readers-of-devices.md) | [readers14](finds/readers14/FINDS.md) | 4 | Stateful rules beside asymmetric routes |
 | The log | [verdicts-are-stored-first](verdicts-are-stored-first.md) | [record14](finds/record14/FINDS.md) | 0 | Seed 60207 |
 | The console | [console-standing](console-standing.md) | None | | |
-
-### What comes next
-
-1. **Close the rest of the known issues' wrong answers and missed pages,** with three or four people. In order: the two late dates of untimed changes, the warning that stays one, the six silent seeds, stateful rules, and reopened ports.
-   "Queue the destinations past a sweep's budget, and never guess" wasn't built.
-2. **The slow rewind of held untimed changes** is a regression. One profile points to `Planner::ask_late`.
-3. **The others begin on stalls, the engine and the path.** Nothing was run on the incidents, `mesh` or the draws with this code, and the new sweeps are unmeasured at full size.
-4. For the path: storing verdicts first is the likely cost below, and wasn't timed by itself (52101d9e against 17fdd826). `InstallTable::deny_from` still scans. `is_rewritten_into` now reads all rules for each batch.
-   A restored log lists its blind switches in every round of the pages, for good.
 
 ### Cost
 
