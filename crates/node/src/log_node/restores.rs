@@ -117,9 +117,12 @@ pub async fn note(node: &LogNode, term: Term) -> Result<(), Deposed> {
 /// The last position whose verdict is stored, or follows from the log. That of a timed step depends
 /// on what other switches have reported by then, so the old log may have given it another.
 fn settled_through(ledger: &Ledger) -> Position {
-    let stored = ledger.head().stored;
-    let untimed = ledger.steps(stored).map_while(Result::ok).take_while(|it| it.stamp.is_none());
-    untimed.last().map_or(stored, |it| it.position)
+    let head = ledger.head();
+    let owed = ledger.owed();
+    let is_open = |position| position > head.stored || owed.binary_search(&position).is_ok();
+    let steps = ledger.steps(head.settled()).map_while(Result::ok);
+    let sure = steps.take_while(|it| it.stamp.is_none() || !is_open(it.position));
+    sure.last().map_or(head.settled(), |it| it.position)
 }
 
 /// Hears how far a gateway or a verifier knows a log to have got, before anything else that it sends.
