@@ -260,12 +260,14 @@ impl Pages {
 
         let mut due = Vec::from_iter(0..self.samples.len());
         due.retain(|&it| self.samples[it].is_due(old_ms, &waivers, &network));
+        let are_more_due = due.len() > ROUND_SAMPLES;
         // What a sweep has listed is known to be real, so no storm of verdicts holds it up.
         due.sort_by_key(|&it| (self.samples[it].is_listed, self.samples[it].opened.position));
         let due = BTreeSet::from_iter(due.into_iter().rev().take(ROUND_SAMPLES));
         let looked = Vec::from_iter(due.iter().map(|&it| self.samples[it].clone()));
         let now = ledger.head().stored;
         let standing = self.examine(ledger, looked, (now, conditions.now_ms), is_late)?;
+        self.blindness.has_released &= are_more_due;
 
         let held = standing.iter().filter(|it| it.is_listed && it.is_held()).count();
         self.is_stale |= due.iter().filter(|&&it| self.samples[it].is_listed).count() > held;

@@ -33,6 +33,8 @@ pub(super) struct Blindness {
     next: Option<(Position, Spots)>,
     /// The last list had no switch with a backup's tables. Any that comes to have them brings a new list.
     was_resynced: bool,
+    /// Some sample has ceased to wait, and is yet to be looked at. Without a list it would wait anew.
+    pub has_released: bool,
 }
 
 #[derive(Clone, Default)]
@@ -127,6 +129,7 @@ impl Pages {
     /// Whether some page waits for a blind switch, or it has yet to learn that all have resynced.
     pub fn needs_blind_spots(&self) -> bool {
         self.restore().is_some() && !self.blindness.is_resynced()
+            || self.blindness.has_released
             || self.samples.iter().any(|it| !it.awaited.is_empty())
     }
 
@@ -137,12 +140,16 @@ impl Pages {
         let (blindness, restored) = (&self.blindness, self.blindness.restored());
         // Any resync may complete a path into the fault.
         let has_news = before.as_ref() != restored && self.restore().is_some();
+        let mut has_released = blindness.has_released;
         for Sample { awaited, opened, .. } in &mut self.samples {
+            let was_waiting = !awaited.is_empty();
             let is_restored = |it: &Name| restored.is_some_and(|all| all.contains(it));
             awaited.retain(|it| {
                 !has_news && (is_restored(it) || blindness.may_hide(it, opened.unix_ms))
             });
+            has_released |= was_waiting && awaited.is_empty();
         }
+        self.blindness.has_released = has_released;
     }
 
     /// Says for which switches each of the samples waits. They stand on the cut `at`.
