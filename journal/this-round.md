@@ -44,6 +44,25 @@ Full size, on a quiet 32-core machine, with 10 s of patience after the wave. Sin
 
 Each incident's own p99 was endless. On 97d9c272 the pod left 67% unanswered, the plane 75% and the bad default route 45%. Those weren't run again in turn.
 
+| 5842200e | seed | p50, ms | p99, ms | unanswered |
+|---|---|---|---|---|
+| `mesh`, 14 s | 15201 | 5.0 | 12.2 | 0 |
+| A fresh draw, 10 s | 15202 | Stopped after 80 s, unchecked | | |
+| A fresh draw | 15203 | 2,535 | Endless | 25,905 |
+| A fresh draw | 15204 | 6.9 | 45 | 0 |
+| A fresh draw | 15205 | Endless | Endless | 148,456 |
+
+So three draws of four miss the target by far. Nobody has looked at why, and that comes first for the engine.
+
+### What the last runs found
+
+- **A missed page, mended.** A suspected finding waits while a switch on its path may be blind, and the leader lists blind switches only while something waits. A list released the finding, and so ended the lists.
+  If the next look came a round later, it had no list, and made the finding wait anew, for ever. It took a look of over 100 ms, since the pause after one is twice as long. The lists now go on until that look.
+  `too_complex::and_it_pages` showed it: six copies on eight cores all stuck before, and all pass now. No test shows it on idle cores. Our first guess, that a sweep ended the alert before it was sent, was wrong.
+- **A restore vouched for a timed verdict that was still owed** in its backup. It now stops before such a step.
+- **The soak stopped once in 6.4 million steps,** on seed 37034698600028 with `--chains --local`. Its intent is about a source that routers drop as forged, and engine and checker both say `unknown`, as they should.
+  `hopcheck-compare` takes any such doubt for a failure, and expects the intent in its audit. It is unchanged: teach it the rule, and have a second reader check that.
+
 ### Checks that are owed
 
 - Session 1's list below still stands, but for the altered paging tests and the judge's leniency after `HopcheckUnchecked`.
