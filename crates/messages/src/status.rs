@@ -138,6 +138,8 @@ pub struct NodeStatus {
     /// `log`, `verifier` or `gateway`.
     pub role: String,
     pub address: Option<String>,
+    #[serde(default)]
+    pub site: Option<String>,
     /// Whether the leader hears from it.
     pub up: bool,
     pub caught_up: bool,

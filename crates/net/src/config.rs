@@ -126,6 +126,9 @@ pub struct Node {
     /// Where the node runs, for keeping replicas apart. By default, the host of `address`.
     #[serde(default)]
     pub machine: Option<String>,
+    /// The zone or data centre that it fails with. A shard's replicas are kept in different ones.
+    #[serde(default)]
+    pub site: Option<String>,
     /// How many threads do the node's main work. By default it goes by the machine's cores.
     #[serde(default)]
     pub threads: Option<usize>,
@@ -149,6 +152,7 @@ impl Node {
             listen: None,
             data_dir: None,
             machine: None,
+            site: None,
             threads: None,
             http: None,
         }
@@ -284,9 +288,17 @@ impl Config {
         if self.nodes_with(Role::Log).next().is_none() {
             return Err("no node has the role `log`; a cluster normally has three".into());
         }
+        // Its replicas would pass for being in a site of their own.
+        if self.nodes_with(Role::Verifier).any(|it| it.site.is_some())
+            && let Some(Node { name, .. }) =
+                self.nodes_with(Role::Verifier).find(|it| it.site.is_none())
+        {
+            return Err(format!("verifier `{name}` needs a `site`, since others have one"));
+        }
         let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
-        for Node { name, role, address, listen, data_dir, http, .. } in &self.nodes {
+        for Node { name, role, address, listen, data_dir, http, site, .. } in &self.nodes {
             check_name("a node's `name`", name)?;
+            site.iter().try_for_each(|site| check_name("a node's `site`", site))?;
             if !names.insert(name) {
                 return Err(format!("two nodes are named `{name}`"));
             }

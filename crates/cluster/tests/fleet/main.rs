@@ -31,6 +31,7 @@ mod restores;
 mod retries;
 mod ring;
 mod sign_offs;
+mod sites;
 mod slow_steps;
 mod steps;
 mod strain;

@@ -211,7 +211,7 @@ impl World {
         self.run_until("the base is loaded", |world| world.leader.has_loaded(id) == Ok(true));
     }
 
-    /// Starts a verifier with no replicas, in place of any that has this name.
+    /// Starts a verifier with no replicas, in place of any that has this name. A machine in a site is `SITE/NAME`.
     pub fn start_verifier(&mut self, name: &str, machine: &str) {
         self.kill_verifier(name);
         let verifier = Verifier {
@@ -537,7 +537,16 @@ impl Verifier {
     fn report(&self, now_us: u64) -> Report {
         let sent_us = now_us;
         let (machine, started_us) = (self.machine.clone(), self.started_us);
-        Report { machine, threads: 2, busy: self.busy, started_us, sent_us, ..Report::default() }
+        let site = machine.split_once('/').map(|(site, _)| site.into());
+        Report {
+            site,
+            machine,
+            threads: 2,
+            busy: self.busy,
+            started_us,
+            sent_us,
+            ..Report::default()
+        }
     }
 
     fn work(&mut self, ledger: &Ledger, rng: &mut ChaCha8Rng, now_us: u64) {

@@ -84,8 +84,9 @@ fn verifiers_join_retire_and_die() {
         join.current_dir(cluster.dir.path()).stderr(Stdio::null());
         join.args(["verifier", "join", "extra", "--config", "cluster/cluster.toml"]);
         join.args(["--machine", "elsewhere", "--address", &format!("127.0.0.1:{port}")]);
-        let _extra = Background::start(&mut join);
+        let _extra = Background::start(join.args(["--site", "west"]));
         await_hosts(cluster, |hosts| hosts.contains("extra"));
+        assert!(cluster.run("status", &[], "").stdout.contains(&format!(":{port} in west")));
 
         assert!(verifier(&["retire", "nobody"]).exits(2).stderr.contains("no verifier is named"));
         verifier(&["retire", "verifier1"]).exits(0);

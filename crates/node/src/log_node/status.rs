@@ -51,7 +51,11 @@ pub async fn gather(node: &LogNode, leadership: &Leadership) -> Result<Status, D
             }),
         }
     }
-    status.nodes.iter_mut().for_each(|it| it.clock_ahead_us = node.presence.wrong_by_us(&it.name));
+    for listed in &mut status.nodes {
+        listed.clock_ahead_us = node.presence.wrong_by_us(&listed.name);
+        let in_file = || node.config.node(&listed.name).ok()?.site.clone();
+        listed.site = listed.site.take().or_else(in_file);
+    }
     super::upgrades::describe(node, &mut status);
     Ok(status)
 }

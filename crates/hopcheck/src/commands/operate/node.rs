@@ -1,7 +1,7 @@
 //! `hopcheck node`.
 
 use crate::output::start_logging;
-use hopcheck_net::{Config, Role};
+use hopcheck_net::{Config, Role, check_name};
 use std::path::PathBuf;
 
 /// Run one node of a cluster, until SIGTERM or SIGINT
@@ -16,11 +16,22 @@ pub struct Args {
     /// Which of its nodes to run
     #[arg(long, env = "HOPCHECK_NODE")]
     name: String,
+    /// Its site, if the cluster file names none, as where a scheduler places the nodes
+    #[arg(long, env = "HOPCHECK_SITE")]
+    site: Option<String>,
 }
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        run(Config::load(&self.config)?, self.config, &self.name)
+        let mut config = Config::load(&self.config)?;
+        // Kubernetes gives an empty value for a label that a pod lacks.
+        if let Some(site) = self.site.filter(|it| !it.is_empty()) {
+            check_name("--site", &site).map_err(anyhow::Error::msg)?;
+            for own in config.nodes.iter_mut().filter(|it| it.name == self.name) {
+                own.site.get_or_insert_with(|| site.clone());
+            }
+        }
+        run(config, self.config, &self.name)
     }
 }
 

@@ -279,10 +279,11 @@ fn node_row(node: &NodeStatus) -> [String; 6] {
         (true, false) => "catching up",
         (true, true) => "caught up",
     };
+    let site = node.site.as_ref().map(|it| format!(" in {}", Escaped(it))).unwrap_or_default();
     [
         node.name.clone(),
         node.role.clone(),
-        node.address.clone().unwrap_or_default(),
+        node.address.clone().unwrap_or_default() + &site,
         state.into(),
         node.memory_bytes.map(|bytes| HumanBytes(bytes).to_string()).unwrap_or_default(),
         node.note.clone().unwrap_or_default(),

@@ -37,6 +37,9 @@ enum Action {
         /// Replicas of a shard are kept on different machines [default: the host of --address]
         #[arg(long, value_name = "NAME")]
         machine: Option<String>,
+        /// And in different sites. It is needed if the cluster file's verifiers have one
+        #[arg(long, value_name = "NAME")]
+        site: Option<String>,
         /// How many replicas it can keep busy [default: by the machine's cores, at most 10]
         #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
         threads: Option<u16>,
@@ -57,14 +60,19 @@ enum Action {
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         match self.action {
-            Action::Join { config: file, name, address, machine, threads } => {
+            Action::Join { config: file, name, address, machine, site, threads } => {
                 let mut config = Config::load(&file)?;
                 ensure!(
                     config.node(&name).is_err(),
                     "the cluster file lists `{name}`; start it with `hopcheck node`"
                 );
                 let node = Node::new(&name, Role::Verifier, address);
-                config.nodes.push(Node { machine, threads: threads.map(usize::from), ..node });
+                config.nodes.push(Node {
+                    machine,
+                    site,
+                    threads: threads.map(usize::from),
+                    ..node
+                });
                 config.check().map_err(anyhow::Error::msg)?;
                 node::run(config, file, &name)
             }
