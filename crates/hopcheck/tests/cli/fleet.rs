@@ -86,7 +86,8 @@ fn verifiers_join_retire_and_die() {
         join.args(["--machine", "elsewhere", "--address", &format!("127.0.0.1:{port}")]);
         let _extra = Background::start(join.args(["--site", "west"]));
         await_hosts(cluster, |hosts| hosts.contains("extra"));
-        assert!(cluster.run("status", &[], "").stdout.contains(&format!(":{port} in west")));
+        let status = Run::new(cluster.dir.path(), &["status", "--server", &cluster.server], "");
+        assert!(status.stdout.contains(&format!(":{port} in west")), "{}", status.stdout);
 
         assert!(verifier(&["retire", "nobody"]).exits(2).stderr.contains("no verifier is named"));
         verifier(&["retire", "verifier1"]).exits(0);
