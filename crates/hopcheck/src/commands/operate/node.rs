@@ -23,20 +23,23 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        let mut config = Config::load(&self.config)?;
         // Kubernetes gives an empty value for a label that a pod lacks.
-        if let Some(site) = self.site.filter(|it| !it.is_empty()) {
-            check_name("--site", &site).map_err(anyhow::Error::msg)?;
-            for own in config.nodes.iter_mut().filter(|it| it.name == self.name) {
-                own.site.get_or_insert_with(|| site.clone());
-            }
-        }
-        run(config, self.config, &self.name)
+        let site = self.site.filter(|it| !it.is_empty());
+        run(Config::load(&self.config)?, self.config, &self.name, site)
     }
 }
 
-/// `config` has been read from `file`.
-pub fn run(config: Config, file: PathBuf, name: &str) -> anyhow::Result<()> {
+/// `config` has been read from `file`. The node is in `site`, unless that names another.
+pub fn run(
+    mut config: Config,
+    file: PathBuf,
+    name: &str,
+    site: Option<String>,
+) -> anyhow::Result<()> {
+    site.iter().try_for_each(|it| check_name("--site", it)).map_err(anyhow::Error::msg)?;
+    if let Some(own) = config.nodes.iter_mut().find(|it| it.name == name) {
+        own.site = own.site.take().or(site);
+    }
     config.follow_log_id(file)?;
     let node = config.node(name)?;
     let role = node.role;

@@ -67,14 +67,12 @@ impl Args {
                     "the cluster file lists `{name}`; start it with `hopcheck node`"
                 );
                 let node = Node::new(&name, Role::Verifier, address);
-                config.nodes.push(Node {
-                    machine,
-                    site,
-                    threads: threads.map(usize::from),
-                    ..node
-                });
+                // If the file names no sites, the others may have theirs from `node --site`.
+                let has_sites = config.nodes_with(Role::Verifier).any(|it| it.site.is_some());
+                let node = Node { site: site.clone().filter(|_| has_sites), ..node };
+                config.nodes.push(Node { machine, threads: threads.map(usize::from), ..node });
                 config.check().map_err(anyhow::Error::msg)?;
-                node::run(config, file, &name)
+                node::run(config, file, &name, site)
             }
             Action::Retire { config, name, holder } => {
                 let config = Config::load(&config)?;
