@@ -1,11 +1,14 @@
 //! A folder of dumps, as a network and its tables.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use hopcheck_model::{Change, Edit, Name, Network, Op, Role, Seq, SwitchId, Tables};
+use hopcheck_model::{
+    Action, Change, Edit, Name, Network, Op, PortSet, Role, Seq, SwitchId, Tables,
+};
 use rayon::prelude::*;
 
 use crate::absent_vrfs::AbsentVrfs;
@@ -72,7 +75,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     let unannounced = crate::local::declare(&dumps[0], &network, &mut base);
     crate::local::declare_containers(&dumps[0], &network, None, &mut base);
     crate::owners::declare(&dumps[0], &network, &mut base);
-    let (mut last, mut seqs, mut changes) = (base.clone(), BTreeMap::new(), Vec::new());
+    let (mut last, mut seqs, mut changes) = (Cow::Borrowed(&base), BTreeMap::new(), Vec::new());
     let mut step_sizes = Vec::new();
     for (mut state, devices) in states.zip(&dumps[1..]) {
         let earlier = changes.len();
@@ -99,7 +102,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
             }
         }
         step_sizes.push(changes.len() - earlier);
-        last = state;
+        last = Cow::Owned(state);
     }
     note_some(
         "prefixes are announced to no other switch, so audits ask for no route to them",
@@ -264,6 +267,7 @@ fn build_network(
     Ok(network)
 }
 
+/// It leaves each device only its default routes, which show its exits.
 fn lower(
     devices: &mut Devices,
     network: &Arc<Network>,
@@ -274,7 +278,7 @@ fn lower(
         let switch = network.switch(network.id_for_switch(&it.name));
         (it.name.clone(), it.declaration(switch, |_| Role::Data).into())
     };
-    let declarations: Declarations = devices.values().map(declare).collect();
+    let declarations: Declarations = devices.par_iter().map(|it| declare(it.1)).collect();
     let directory = Arc::new(Directory::new(network, declarations.clone()));
     let mut cut_off = BTreeMap::<Name, BTreeSet<Name>>::new();
     for ((near, near_port), (far, far_port)) in network.links().flat_map(|[a, b]| [(a, b), (b, a)])
@@ -304,6 +308,10 @@ fn lower(
         if has_rules {
             claim_filters(&mut lowered.tables);
         }
+        // Only a whole network's tables and all its devices' routes together would be too much.
+        device.routes.retain(|it| it.dst.length() == 0);
+        device.routes.shrink_to_fit();
+        compact(&mut lowered.tables);
         ((switch, lowered), (switch, absent))
     };
     let (all, still_absent): (BTreeMap<SwitchId, Lowered>, Vec<_>) =
@@ -333,4 +341,19 @@ fn lower(
         );
     }
     all
+}
+
+/// Has routes share their sets of ports. A map that is built in one go is also half the size.
+fn compact(tables: &mut Tables) {
+    let mut sets = HashSet::<PortSet>::new();
+    let share = |(key, mut action)| {
+        if let Action::Ports(ports) = &mut action {
+            match sets.get(ports) {
+                Some(known) => ports.clone_from(known),
+                None => _ = sets.insert(ports.clone()),
+            }
+        }
+        (key, action)
+    };
+    tables.routes = std::mem::take(&mut tables.routes).into_iter().map(share).collect();
 }

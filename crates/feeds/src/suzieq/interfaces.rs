@@ -32,11 +32,7 @@ impl Row for InterfaceRow {
     const REQUIRED: &[&str] = &["ifname", "type", "state", "master", "ipAddressList"];
     const OPTIONAL: &[&str] =
         &["adminState", "vlan", "ifindex", "macaddr", "ip6AddressList", "srcVtepIp"];
-    type Key = Name;
-
-    fn key(&self) -> Name {
-        self.ifname.clone()
-    }
+    const ID: Option<&str> = Some("ifname");
 }
 
 impl InterfaceRow {
@@ -74,11 +70,7 @@ impl Row for LldpRow {
     const TABLE: &str = "lldp";
     const REQUIRED: &[&str] = &["ifname", "peerHostname", "peerIfname"];
     const OPTIONAL: &[&str] = &["peerIfindex", "peerMacaddr"];
-    type Key = Name;
-
-    fn key(&self) -> Name {
-        self.ifname.clone()
-    }
+    const ID: Option<&str> = Some("ifname");
 }
 
 /// The device, as yet with no routes.

@@ -1,13 +1,14 @@
 //! The table `routes`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use hopcheck_model::{Family, Name, Prefix};
 use serde::Deserialize;
 
 use super::Polled;
-use super::store::Row;
+use super::store::{Row, Stored};
 use crate::device::{
     DEFAULT_VRF, Device, DeviceRoute, Devices, InterfaceKind, NextHop, RouteTarget, Tunnel,
     dead_port, gateway, host,
@@ -23,11 +24,13 @@ const MOST_LOOKUPS: usize = 4;
 /// The store doesn't always name the interface on which tunnels end.
 const VTEP: Name = Name::new_static("vtep");
 
+/// Its id is its prefix.
+pub type RouteRow = Stored<RouteColumns>;
+
 #[derive(Default, PartialEq, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
-pub struct RouteRow {
+pub struct RouteColumns {
     pub vrf: Name,
-    prefix: Name,
     action: Name,
     protocol: Name,
     oifs: Vec<Name>,
@@ -36,22 +39,22 @@ pub struct RouteRow {
     hardware_programmed: Name,
 }
 
-impl Row for RouteRow {
+impl Row for RouteColumns {
     const TABLE: &str = "routes";
-    const REQUIRED: &[&str] = &["vrf", "prefix", "action", "protocol", "oifs", "nexthopIps"];
+    const REQUIRED: &[&str] = &["vrf", "action", "protocol", "oifs", "nexthopIps"];
     const OPTIONAL: &[&str] = &["metric", "hardwareProgrammed"];
-    type Key = (Name, Name);
+    const ID: Option<&str> = Some("prefix");
 
-    fn key(&self) -> (Name, Name) {
-        (self.vrf.clone(), self.prefix.clone())
+    fn scope(&self) -> &str {
+        &self.vrf
     }
 }
 
 impl RouteRow {
     pub fn is_forwarded_ipv6(&self) -> bool {
-        self.prefix.contains(':')
+        self.id.contains(':')
             && self.oifs.iter().any(|it| !it.is_empty() && it != "lo")
-            && self.prefix.parse().is_ok_and(is_forwarded)
+            && self.id.parse().is_ok_and(is_forwarded)
     }
 
     pub fn is_direct(&self) -> bool {
@@ -74,7 +77,7 @@ impl RouteRow {
 
     /// Its gateways, but for a host's own address on the route to it.
     pub fn routers(&self) -> impl Iterator<Item = IpAddr> {
-        let dst = self.prefix.parse().ok();
+        let dst = self.id.parse().ok();
         self.gateways().filter(move |&it| Some(host(it)) != dst)
     }
 
@@ -113,6 +116,9 @@ impl TunnelEnds {
     }
 }
 
+/// A row's next hops, or why they aren't known.
+type Hops = Result<Arc<[NextHop]>, String>;
+
 struct Routes<'a> {
     device: &'a Device,
     polled: &'a Polled,
@@ -132,22 +138,25 @@ pub(super) fn add(device: &mut Device, polled: &Polled, ends: &TunnelEnds) {
     }
     let mut rows = Vec::new();
     for row in polled.routes.iter().filter(|it| it.is_of_a_vrf()) {
-        match row.prefix.parse() {
+        match row.id.parse() {
             Ok(dst) => rows.extend(is_forwarded(dst).then_some((dst, row))),
-            Err(_) => files::add_unread(device, "routes", &row.prefix),
+            Err(_) => files::add_unread(device, "routes", &row.id),
         }
     }
     let by_prefix = rows.iter().map(|&(dst, row)| ((row.vrf.as_str(), dst), row)).collect();
     let routes = Routes { device, polled, ends, by_prefix };
+    let mut shared = HashMap::new();
     let read = Vec::from_iter(rows.iter().map(|&(dst, row)| {
-        let target = routes.target(dst, row).unwrap_or_else(RouteTarget::Unmodelled);
+        let find = || routes.next_hops(row, MOST_LOOKUPS).map(Arc::from);
+        let hops = shared.entry(Arc::as_ptr(&row.row)).or_insert_with(find);
+        let target = routes.target(dst, row, hops).unwrap_or_else(RouteTarget::Unmodelled);
         DeviceRoute { metric: row.metric, ..DeviceRoute::new(row.vrf.clone(), dst, target) }
     }));
     read.into_iter().for_each(|it| device.add_route(it));
 }
 
 impl Routes<'_> {
-    fn target(&self, dst: Prefix, row: &RouteRow) -> Result<RouteTarget, String> {
+    fn target(&self, dst: Prefix, row: &RouteRow, hops: &Hops) -> Result<RouteTarget, String> {
         match row.action.as_str() {
             "forward" if row.metric == UNREACHABLE_METRIC => return Ok(RouteTarget::Missing),
             "forward" if row.protocol == "local" && dst.length() == dst.family().width() => {
@@ -172,7 +181,7 @@ impl Routes<'_> {
                 _ => self.tunnel(row),
             };
         }
-        let hops = self.next_hops(row, MOST_LOOKUPS)?;
+        let hops = hops.clone()?;
         let port = |hop: &NextHop| self.device.interfaces.get(&hop.interface);
         let is_management = |hop| port(hop).is_some_and(|it| it.kind == InterfaceKind::Management);
         if row.hardware_programmed == "False" && !hops.iter().any(is_management) {
