@@ -371,7 +371,9 @@ impl Hopcheck for Service {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let pulse = move |_| {
             let spare_connections = gateway.connections.spare() as u64;
-            Ok(PulseResponse { has_leader: gateway.has_leader(), spare_connections })
+            let (has_leader, late) = (gateway.has_leader(), gateway.late_pings());
+            let (late_pings, late_pings_lately) = (late.now, late.lately);
+            Ok(PulseResponse { has_leader, spare_connections, late_pings, late_pings_lately })
         };
         Ok(Response::new(IntervalStream::new(ticks).map(pulse).boxed()))
     }

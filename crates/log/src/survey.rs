@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hopcheck_net::Appendix;
@@ -16,7 +17,8 @@ use crate::spares::refill;
 use crate::wire::{Report, Request};
 
 fn interval(replica: &Replica) -> Duration {
-    let seeks_heir = !replica.is_reached() && replica.office.borrow().is_some();
+    let seeks_heir = !replica.is_reached() && replica.office.borrow().is_some()
+        || replica.seeks_heir.load(Ordering::Relaxed);
     Duration::from_millis(if replica.is_caught_up() && !seeks_heir { 200 } else { 20 })
 }
 

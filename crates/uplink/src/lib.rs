@@ -5,6 +5,7 @@
 //! that stops leading closes it. Nothing said in one term can therefore be read in another.
 
 mod clocks;
+mod late;
 mod lineage;
 mod presence;
 
@@ -17,7 +18,9 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hopcheck_net::{Appendix, Config, Link, LinkError, NamedLog, Node, Revoked, Role, Transport};
+use hopcheck_net::{
+    Appendix, Config, LatePings, Link, LinkError, NamedLog, Node, Revoked, Role, Transport,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -386,6 +389,10 @@ impl Directory {
             done = work => Some(done),
             () = silent => None,
         }
+    }
+
+    pub fn late_pings(&self) -> LatePings {
+        self.answered.late.read()
     }
 
     /// The leader, if one is being followed.

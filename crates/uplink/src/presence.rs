@@ -10,12 +10,13 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{join, join_all, select};
-use hopcheck_net::{Config, Format, Link, LinkError, Node, Releases, Role, Transport};
+use hopcheck_net::{Config, Format, LatePings, Link, LinkError, Node, Releases, Role, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::clocks::{Offset, Reading, Steady, Survey, unix_us};
+use crate::late::Tally;
 use crate::lineage::is_same_node;
 use crate::{BEAT, REDIAL, SILENCE};
 
@@ -64,16 +65,15 @@ struct Pong {
 async fn answer(
     transport: &Transport,
     (own, node): (&Node, &Node),
-    steady: Steady,
+    (steady, late): (Steady, &Tally),
     heard: impl Fn(Option<MeasuredTime>),
 ) {
     let echo = async || -> Result<(), LinkError> {
         let mut link = transport.connect(node, PRESENCE_SERVICE).await?;
-        let mut answered_us = 0;
+        let (mut answered_us, mut waits) = (0, late.link_to(Some(node)));
         loop {
-            let ping = timeout(SILENCE, link.receiver.recv::<Ping>()).await;
+            let Ping { format, told } = waits.next(link.receiver.recv()).await?;
             let ours = answered_us..=answered_us;
-            let Ping { format, told } = ping.map_err(std::io::Error::from)??;
             // Only a leader tells the time. A log node has the format from its own log.
             if told.is_some() && own.role != Role::Log {
                 transport.releases().set_format(format);
@@ -97,6 +97,7 @@ async fn answer(
 #[derive(Clone, Default)]
 pub(crate) struct Heard {
     steady: Steady,
+    pub late: Tally,
     nodes: Arc<Mutex<BTreeMap<String, LastPing>>>,
 }
 
@@ -133,7 +134,7 @@ impl Heard {
             nodes.insert(node.name.clone(), LastPing { at: Instant::now(), time });
         };
         note(None);
-        answer(&transport, (&own, &node), self.steady, note).await;
+        answer(&transport, (&own, &node), (self.steady, &self.late), note).await;
     }
 }
 
@@ -148,6 +149,7 @@ pub struct Presence {
     steady: Steady,
     started: Instant,
     clocks: Mutex<Clocks>,
+    late: Tally,
 }
 
 /// Offsets from the steady clock.
@@ -166,22 +168,26 @@ struct Clocks {
 
 impl Presence {
     pub fn new(config: &Config, own: &Node) -> Self {
-        let (gateways, verifiers, steady, clocks) = Default::default();
+        let (gateways, verifiers, steady, clocks, late) = Default::default();
         let (own, config, started) = (own.clone(), config.clone(), Instant::now());
-        Self { own, config, gateways, verifiers, steady, started, clocks }
+        Self { own, config, gateways, verifiers, steady, started, clocks, late }
+    }
+
+    pub fn late_pings(&self) -> LatePings {
+        self.late.read()
     }
 
     /// Serves a link for [`PRESENCE_SERVICE`]. Only an answer to a ping counts, so that a cut in
     /// either direction shows.
     pub async fn ping(&self, mut link: Link, releases: &Releases) -> Result<(), LinkError> {
-        let mut last_trip = None;
+        let log_node = self.config.nodes_with(Role::Log).find(|it| it.name == link.peer);
+        let (mut last_trip, mut waits) = (None, self.late.link_to(log_node));
         loop {
             let next = sleep(BEAT);
             let told = last_trip.and_then(|it| self.tell(it));
             let sent_us = self.steady.now_us();
             link.sender.send(&Ping { format: releases.format(), told }).await?;
-            let pong = timeout(SILENCE, link.receiver.recv()).await;
-            let Pong { role, machine, unix_us } = pong.map_err(std::io::Error::from)??;
+            let Pong { role, machine, unix_us } = waits.next(link.receiver.recv()).await?;
             let trip = sent_us..=self.steady.now_us();
             let offset = Offset::of(unix_us..=unix_us, trip.clone());
             self.clocks.lock().survey.insert(&link.peer, &machine, offset);
@@ -210,7 +216,7 @@ impl Presence {
             }
         };
         let answer = |peer: Node| async move {
-            answer(transport, (&self.own, &peer), self.steady, heard).await
+            answer(transport, (&self.own, &peer), (self.steady, &self.late), heard).await
         };
         let listed = || self.config.nodes_with(Role::Log);
         let unlisted = || leader().filter(|node| !listed().any(|it| is_same_node(it, node)));
