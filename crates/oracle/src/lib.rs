@@ -364,11 +364,17 @@ impl Oracle {
         (faults, effort.into_unfinished().into_iter().map(around).collect())
     }
 
-    fn audit_with(&self, effort: &Effort) -> Vec<Fault> {
+    /// Tells the findings that are faults from those of intents about forged sources, which are in doubt.
+    pub fn is_sure(&self) -> impl Fn(&Finding) -> bool + Sync {
         let forged = self.cut.forged(&self.cut.intents);
+        move |it| it.intent.as_ref().is_none_or(|id| !forged.contains(id))
+    }
+
+    fn audit_with(&self, effort: &Effort) -> Vec<Fault> {
+        let is_sure = self.is_sure();
         let is_cause = |it: &Finding| {
             !matches!((it.kind, it.row), (Kind::Loop | Kind::BlackHole, Row::From | Row::CutsOff))
-                && it.intent.as_ref().is_none_or(|id| !forged.contains(id))
+                && is_sure(it)
         };
         let mut causes = BTreeMap::new();
         for (finding, header) in self.standing_with(effort, &Scope::everything(), is_cause) {
