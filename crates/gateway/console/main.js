@@ -4,12 +4,14 @@ import { startFaults } from "./faults.js";
 import { startFeed } from "./feed.js";
 import { startHealth } from "./health.js";
 import { startHistory } from "./history.js";
+import { startIncidents } from "./incidents.js";
 import { startTrace } from "./trace.js";
 import { startWaits } from "./waits.js";
 
 showCaller();
 startWaits();
 const latestStatus = startHealth();
+startIncidents(latestStatus);
 startFeed(latestStatus);
 startHistory(latestStatus);
 startFaults(latestStatus);

@@ -199,6 +199,8 @@ impl Hopcheck for Service {
     type DiffStream = Replies<JsonLines>;
     type PlanStream = Replies<JsonLines>;
     type FaultsStream = Replies<JsonLines>;
+    type IncidentsStream = Replies<JsonLines>;
+    type LabelsStream = Replies<JsonLines>;
     type InterfacesStream = Replies<JsonLines>;
     type WaiversStream = Replies<JsonLines>;
     type TrustStream = Replies<JsonLines>;
@@ -332,6 +334,17 @@ impl Hopcheck for Service {
 
     async fn faults(&self, request: Request<FaultsRequest>) -> Answer<JsonLines> {
         lines(self.0.questions.faults(request.into_inner()).await)
+    }
+
+    async fn incidents(&self, _: Request<hopcheck_api::IncidentsRequest>) -> Answer<JsonLines> {
+        lines(self.0.questions.inquire(hopcheck_messages::Inquiry::Incidents).await)
+    }
+
+    async fn labels(&self, request: Request<hopcheck_api::LabelsRequest>) -> Answer<JsonLines> {
+        if request.get_ref().file.is_some() {
+            peer(&request).must_be_admin("replace the labels")?;
+        }
+        lines(self.0.questions.of(&peer(&request)).labels(request.into_inner()).await)
     }
 
     async fn waivers(&self, request: Request<WaiversRequest>) -> Answer<JsonLines> {

@@ -90,6 +90,13 @@ impl Questions {
         self.inquire(Inquiry::Faults { cleared: request.cleared, quick: request.quick }).await
     }
 
+    pub async fn labels(&self, request: api::LabelsRequest) -> Lines {
+        check_size(&request)?;
+        let attempt = self.attempt(request.attempt).await?;
+        self.inquire(Inquiry::Labels(request.file.map(|it| (it, request.allow_empty, attempt))))
+            .await
+    }
+
     pub async fn waivers(&self, request: api::WaiversRequest) -> Lines {
         check_size(&request)?;
         let attempt = self.attempt(request.grant.as_ref().map_or(0, |it| it.attempt)).await?;

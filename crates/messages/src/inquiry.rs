@@ -61,6 +61,13 @@ pub enum Inquiry {
     Interfaces {
         after: String,
     },
+    /// A line for each.
+    Incidents,
+    /// A line for each, after replacing them with a file's. That comes with whether it may be empty, and
+    /// with its attempt.
+    Labels(Option<(Bytes, bool, u64)>),
+    /// A line for each of the busiest senders.
+    Summary(Search),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

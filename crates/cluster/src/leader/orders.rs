@@ -20,6 +20,7 @@ pub enum Order {
     Undo,
     Retirement,
     Revocation,
+    Labels,
 }
 
 impl Order {

@@ -5,7 +5,7 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
 use hopcheck_api::{Destination, DiffRequest, FaultsRequest, Grant, IntentsRequest};
-use hopcheck_api::{HistoryRequest, PlanRequest, TraceRequest, WaiversRequest};
+use hopcheck_api::{HistoryRequest, LabelsRequest, PlanRequest, TraceRequest, WaiversRequest};
 use hopcheck_model::At;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -50,6 +50,7 @@ pub(super) struct Search {
     turned_down: bool,
     limit: u32,
     cursor: String,
+    summary: bool,
 }
 
 pub(super) async fn history(
@@ -58,8 +59,19 @@ pub(super) async fn history(
     Query(search): Query<Search>,
 ) -> Answer {
     peer.must_read(&search.switch)?;
-    let Search { switch, prefix, exact, result, sender, from, until, turned_down, limit, cursor } =
-        search;
+    let Search {
+        switch,
+        prefix,
+        exact,
+        result,
+        sender,
+        from,
+        until,
+        turned_down,
+        limit,
+        cursor,
+        summary,
+    } = search;
     let request = HistoryRequest {
         switch,
         prefix,
@@ -71,6 +83,7 @@ pub(super) async fn history(
         turned_down,
         limit,
         cursor,
+        summary,
     };
     Ok(lines(gateway.patiently(gateway.questions.history(request)).await?))
 }
@@ -204,6 +217,26 @@ pub(super) async fn set_intents(
     peer.must_be_admin("replace the intents")?;
     let request = IntentsRequest { file: Some(body?), attempt, allow_empty };
     Ok(lines(gateway.questions.of(&peer).intents(request).await?))
+}
+
+pub(super) async fn incidents(State(gateway): Shared, _: Query<Nothing>) -> Answer {
+    let asking = gateway.questions.inquire(hopcheck_messages::Inquiry::Incidents);
+    Ok(lines(gateway.patiently(asking).await?))
+}
+
+pub(super) async fn labels(State(gateway): Shared, _: Query<Nothing>) -> Answer {
+    Ok(lines(gateway.patiently(gateway.questions.labels(LabelsRequest::default())).await?))
+}
+
+pub(super) async fn set_labels(
+    State(gateway): Shared,
+    Extension(peer): Extension<Peer>,
+    Query(Replacing { attempt, allow_empty }): Query<Replacing>,
+    body: Result<Bytes, BytesRejection>,
+) -> Answer {
+    peer.must_be_admin("replace the labels")?;
+    let request = LabelsRequest { file: Some(body?), attempt, allow_empty };
+    Ok(lines(gateway.questions.of(&peer).labels(request).await?))
 }
 
 #[derive(Default, Deserialize)]

@@ -20,6 +20,7 @@ mod harness;
 mod held_lines;
 mod import;
 mod import_steps;
+mod incidents;
 mod installs;
 mod intents;
 mod late_copies;

@@ -37,13 +37,17 @@ pub fn unmodelled(switches: usize) -> Option<String> {
 }
 
 pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), Stop> {
-    if matches!(inquiry, Inquiry::Trace { .. } | Inquiry::Diff { .. } | Inquiry::Faults { .. }) {
+    if matches!(
+        inquiry,
+        Inquiry::Trace { .. } | Inquiry::Diff { .. } | Inquiry::Faults { .. } | Inquiry::Incidents
+    ) {
         serving.must_have_base()?;
     }
     // Any switch can be an entry, or lie on the way from one.
     let blind = match inquiry {
         Inquiry::Diff { to: None, .. } => serving.await_all_switches(true).await?,
         Inquiry::Faults { cleared: false, quick } => serving.await_all_switches(!quick).await?,
+        Inquiry::Incidents => serving.await_all_switches(false).await?,
         _ => None,
     };
     let head = serving.node.ledger.head();
@@ -99,6 +103,12 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         Inquiry::Faults { cleared, quick } => super::faults::serve(serving, cleared, quick).await?,
         Inquiry::Alerts(settings) => super::alerts::serve(serving, settings).await?,
         Inquiry::TestAlerts => super::alerts::test(serving).await?,
+        Inquiry::Incidents => super::incidents::serve(serving).await?,
+        Inquiry::Labels(new) => super::incidents::labels(serving, new).await?,
+        Inquiry::Summary(search) => {
+            let latest = history::await_span(serving, &search, latest).await?;
+            work_long(serving, move |it| super::activity::summary(it, &search, latest)).await?
+        }
     };
     lines.extend(blind);
     serving.send(Reply::Lines(lines)).await

@@ -43,6 +43,7 @@ pub struct Desk {
     pub tracking: super::faults::Tracking,
     pub pager: super::pages::Pager,
     pub delivery: super::alerts::Delivery,
+    pub incidents: super::incidents::Incidents,
 }
 
 impl Default for Desk {
@@ -55,6 +56,7 @@ impl Default for Desk {
             tracking: Default::default(),
             pager: Default::default(),
             delivery: Default::default(),
+            incidents: Default::default(),
         }
     }
 }

@@ -17,6 +17,10 @@ pub async fn gather(node: &LogNode, leadership: &Leadership) -> Result<Status, D
     (status.open_faults, status.faults_may_be_missing) =
         super::faults::count(node, leadership, &status);
     status.webhooks = leadership.desk.delivery.statuses(&node.ledger);
+    if let Some(all) = leadership.desk.incidents.latest() {
+        status.incident_count = Some(all.len() as u64);
+        status.incidents = all.iter().take(Status::INCIDENTS).cloned().collect();
+    }
     status.retained_from = node.ledger.oldest();
     status.history_cut_short = node.ledger.is_cut_short();
     let log = node.log.status();

@@ -1,9 +1,11 @@
 //! The commands about intents, faults and waivers, and questions about any cut.
 
+mod activity;
 mod alerts;
 mod diff;
 mod faults;
 mod history;
+mod incidents;
 mod intents;
 mod source;
 mod suggest;
@@ -21,6 +23,8 @@ use crate::output::Printer;
 pub enum Command {
     Intents(intents::Args),
     Faults(faults::Args),
+    Incidents(incidents::Args),
+    Labels(incidents::LabelsArgs),
     Alerts(alerts::Args),
     Waive(waivers::GrantArgs),
     Maintenance(waivers::WindowArgs),
@@ -39,6 +43,8 @@ impl Command {
         match self {
             Command::Intents(args) => args.run(printer),
             Command::Faults(args) => block_on(args.run(printer)),
+            Command::Incidents(args) => block_on(args.run(printer)),
+            Command::Labels(args) => block_on(args.run(printer)),
             Command::Alerts(args) => block_on(args.run(printer)),
             Command::Waive(args) => block_on(args.run(printer)),
             Command::Maintenance(args) => block_on(args.run(printer)),

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use hopcheck_model::Labelling;
 use hopcheck_model::json::{self, Json};
 use hopcheck_net::{Config, Node, Role};
 use std::fs;
@@ -121,7 +122,8 @@ impl Layout {
             ensure!(resuming, "{} holds no cluster yet, so give --network", dir.display());
             return Ok(());
         };
-        let (network, copy) = (json::read_network(given)?, dir.join(NETWORK_FILE));
+        let ((network, labels), copy) =
+            (json::read_labelled_network(given)?, dir.join(NETWORK_FILE));
         if resuming {
             ensure!(
                 json::read_network(&copy)? == network,
@@ -140,9 +142,12 @@ impl Layout {
             );
             return Ok(());
         }
-        replace_durably(&copy, |draft| {
-            Ok(fs::write(draft, format!("{}\n", Json(&network, &network)))?)
-        })
+        let mut written = serde_json::to_value(Json(&network, &network))?;
+        for Labelling { switch, labels } in labels.0 {
+            let id = network.switch_id(&switch).expect("the file has it");
+            written["switches"][id.index()]["labels"] = serde_json::to_value(labels)?;
+        }
+        replace_durably(&copy, |draft| Ok(fs::write(draft, format!("{written}\n"))?))
     }
 
     fn nodes(&self, roles: [(Role, usize); 3]) -> anyhow::Result<Vec<Node>> {
