@@ -25,7 +25,9 @@ def test_a_lost_rack_is_an_incident_with_its_labels(client: Client) -> None:
     assert client.summary(switch="tor2")[0]["ops"] == {"ports_down": 2}
 
 
-def test_the_console_leads_with_it_and_sums_up(page: Page, cluster: Cluster, client: Client) -> None:
+def test_the_console_leads_with_it_and_sums_up(
+    page: Page, cluster: Cluster, client: Client
+) -> None:
     client.set_labels([{"switch": "tor2", "labels": {"site": "<b>ams</b>"}}])
     client.submit([route("tor1", 1, 2, "up1"), SHUT])
     page.shows("main > section:first-child li", "tor2 is cut off")
