@@ -116,7 +116,12 @@ impl Grouping {
         let switches = faults.iter().map(|it| self.switch_of(it));
         let incident = Incident {
             id: id_of(if is_old { "" } else { &first.id }, first.opened.position),
-            summary: first.fault.cause.clone(),
+            // The base's have nothing else in common.
+            summary: if is_old && faults.len() > 1 {
+                "several faults stand".into()
+            } else {
+                first.fault.cause.clone()
+            },
             since: first.opened.clone(),
             labels: (switches.collect::<Option<Vec<_>>>())
                 .map_or_else(LabelSet::new, |it| self.shared_labels(it)),
