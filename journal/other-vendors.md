@@ -32,7 +32,7 @@ Of SuzieQ's own 22 paths with an output, 17 visit the same switches. The other f
 Those labs don't audit clean. A firewall joins their VRFs, so tenant subnets are wanted in the default VRF, where the leaves have no route. The borders null-route aggregates, and the edge router's default leaves by its management port.
 A sample of those faults was checked against the stored rows, not all.
 
-## Scale is missed
+## Scale was missed
 
 A made-up store of 300 switches and 2.25 million routes took 10 s on four cores, 23 s of CPU, and 1.35 GiB, in a dev build. At that rate 45 million routes need 27 GiB, and the target is 8.
 Rows, devices, tables and the output's lines are all held at once. Cabling needs only interfaces and gateways, so the way on is two passes, with the second reading, lowering and writing one switch at a time.

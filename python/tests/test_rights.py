@@ -99,6 +99,7 @@ INSTALL = {1: 1, 2: "tor1", 3: "LAST"}
 OF_LAST = {1: "tor1", 2: "LAST"}
 EDIT = json.dumps({"edits": [{"op": "add_vrf", "vrf": "vLAST"}]})
 INTENT = '{"id": "iLAST", "must": "not_reach", "match": {"dst": "10.7.0.0/24"}}'
+LABELS = '{"switch": "tor1", "labels": {"pod": "pLAST"}}'
 LOOP = {"kind": "loop", "match": {"dst": "10.7.0.0/24"}}
 TERMS = {"reason": "a test", "seconds": 3600}
 OF_SPINE = {"switches": ["spine1"], "reason": "a test"}
@@ -123,6 +124,8 @@ ROWS = [
     Row(KNOWN, get("/v1/intents"), ("Intents", {})),
     Row(KNOWN, get("/v1/waivers"), ("Waivers", {})),
     Row(KNOWN, get("/v1/waivers?expected=true"), ("Waivers", {3: True})),
+    Row(KNOWN, get("/v1/incidents"), ("Incidents", {})),
+    Row(KNOWN, get("/v1/labels"), ("Labels", {})),
     Row(KNOWN, grpc=("Pulse", {})),
     Row(KNOWN, grpc=("Interfaces", {})),
     Row(KNOWN, grpc=("Locate", {1: "1"})),
@@ -142,6 +145,7 @@ ROWS = [
     Row(READS, grpc=("Changes", OF_LAST)),
     Row(READS_ALL, grpc=("Tables", {})),
     Row(READS_ALL, get("/v1/history?limit=1"), ("History", {9: 1})),
+    Row(READS_ALL, get("/v1/history?summary=true"), ("History", {11: True})),
     Row(READS_ALL, get("/v1/history?turned_down=true"), ("History", {8: True})),
     Row(
         READS_ALL,
@@ -189,6 +193,8 @@ ROWS = [
     Row(ADMIN, post("/v1/edits?if_safe=true", EDIT), ("Edit", {1: changes(EDIT), 3: True})),
     Row(ADMIN, ("PUT", "/v1/intents", INTENT), ("Intents", {1: INTENT})),
     Row(ADMIN, ("PUT", "/v1/intents?allow_empty=true", ""), ("Intents", {1: "", 3: True})),
+    Row(ADMIN, ("PUT", "/v1/labels", LABELS), ("Labels", {1: LABELS})),
+    Row(ADMIN, ("PUT", "/v1/labels?allow_empty=true", ""), ("Labels", {1: "", 2: True})),
     Row(ADMIN, grpc=("Alerts", {})),
     Row(ADMIN, grpc=("Alerts", {1: ""})),
     Row(ADMIN, grpc=("Alerts", {5: True}), says="webhook"),
@@ -280,7 +286,7 @@ class Books:
         # A switch has installed even a report that is refused, so that makes it blind. But only
         # a caller who speaks for the switch can do so.
         kept = [status[0][it] for it in STATE + ([] if name in CHANGES else ["blind_spots"])]
-        return kept, self.admin.get("/v1/waivers"), self.admin.get("/v1/intents")
+        return kept, [self.admin.get(f"/v1/{it}") for it in ["waivers", "intents", "labels"]]
 
 
 @pytest.mark.parametrize("name", sorted(ANYONE))
