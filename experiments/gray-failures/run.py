@@ -81,14 +81,14 @@ def start(running):
         node.stdin.close()
 
 
-def afflict(trouble, leader):
+def afflict(index, trouble, leader):
     whom, _, how = trouble.partition(":")
     site = next(site for name, _, site in NODES if name == leader)
     names = {
         "leader": [leader],
         "follower": ["log2" if leader == "log1" else "log1"],
         "verifier": ["verifier1"],
-        "gateway": ["gateway1"],
+        "gateway": [f"gateway{1 + index % 3}"],  # Clients may not be back at the last one yet.
         "logs": [name for name, role, _ in NODES if role == "log"],
         "nodes": list(ADDRESS),
         "site": [name for name, _, its in NODES if its == site],
@@ -121,7 +121,7 @@ def measure(running):
         time.sleep(max(0, at - 1 - time.time()))
         leader = status()["leader"]
         time.sleep(max(0, at - time.time()))
-        afflict(trouble, leader)
+        afflict(index, trouble, leader)
         time.sleep(args.trouble_s)
         sh("nft flush table t; rm -f *.slow")
     bench.wait()
