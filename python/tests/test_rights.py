@@ -96,7 +96,7 @@ BROAD_LOCAL = line(ops=[{"op": "set_local", "id": "all", "dst": "11.0.0.0/8"}])
 OF_BOTH = [json.dumps({"switch": it, "ops": []}) for it in ["tor1", "tor2"]]
 NAMED = '{"switch": "tor1", "seq": LAST}'
 INSTALL = {1: 1, 2: "tor1", 3: "LAST"}
-OF_LAST = {1: "tor1", 2: "LAST"}
+OF_LAST: Message = {1: "tor1", 2: "LAST"}
 EDIT = json.dumps({"edits": [{"op": "add_vrf", "vrf": "vLAST"}]})
 INTENT = '{"id": "iLAST", "must": "not_reach", "match": {"dst": "10.7.0.0/24"}}'
 LABELS = '{"switch": "tor1", "labels": {"pod": "pLAST"}}'
