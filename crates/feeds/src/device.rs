@@ -605,6 +605,12 @@ pub fn host(ip: IpAddr) -> Prefix {
     Prefix::host(family, bits)
 }
 
+/// All that hold the address, the longest first.
+pub fn prefixes_of(ip: IpAddr) -> impl Iterator<Item = Prefix> {
+    let (family, bits) = Family::split(ip);
+    (0..=family.width()).rev().map(move |length| Prefix::new(family, bits, length))
+}
+
 /// The longest prefix that holds both.
 pub fn around(one: Prefix, other: Prefix) -> Prefix {
     let common = (one.bits() ^ other.bits()).leading_zeros() as u8;

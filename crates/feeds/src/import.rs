@@ -18,7 +18,7 @@ use crate::files::{self, Dumps};
 use crate::lower::{DECAP_LINK, Directory, Lowered, Surroundings};
 use crate::lower::{claim_filters, restate_lowered};
 use crate::lower::{end_premises_of_repaired_ports, restate_inner_premises, watch_far_ends};
-use crate::{eos, frr, junos, linux, missing, ovs, sonic, suzieq};
+use crate::{eos, frr, junos, linux, missing, nxos, ovs, sonic, suzieq};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -29,6 +29,7 @@ pub enum Format {
     Ovs,
     Junos,
     Suzieq,
+    Nxos,
 }
 
 pub struct Import {
@@ -138,6 +139,7 @@ fn read_devices(
         Format::Sonic => sonic::read,
         Format::Ovs => ovs::read,
         Format::Junos => junos::read,
+        Format::Nxos => nxos::read,
         Format::Suzieq => return suzieq::read(dir, notes),
     };
     let (folders, loose): (Vec<PathBuf>, Vec<PathBuf>) =
@@ -158,12 +160,13 @@ fn read_devices(
             }
         }
     }
-    let foreign = dumps.extract_if(.., |_, it| format == Format::Junos && !junos::has_dumps(it));
-    note_some(
-        "folders have no dumps of Junos, and were passed over",
-        foreign.map(|it| it.0),
-        notes,
-    );
+    let (vendor, has_dumps): (_, fn(&[PathBuf]) -> bool) = match format {
+        Format::Junos => ("Junos", junos::has_dumps),
+        Format::Nxos => ("NX-OS", nxos::has_dumps),
+        _ => ("", |_| true),
+    };
+    let foreign = dumps.extract_if(.., |_, it| !has_dumps(it)).map(|it| it.0);
+    note_some(&format!("folders have no dumps of {vendor}, and were passed over"), foreign, notes);
     ensure!(
         !dumps.is_empty(),
         "{} has no dumps; put each switch's in a folder with its name",
@@ -211,7 +214,7 @@ fn owner(format: Format, path: &Path) -> Option<Name> {
     let stem = match format {
         Format::Ovs => files::name(path).strip_suffix(".txt")?,
         Format::Sonic => files::name(path).strip_suffix(".json")?,
-        Format::Linux | Format::Frr | Format::Eos | Format::Junos | Format::Suzieq => return None,
+        _ => return None,
     };
     let is_a_kind = |word: &str| {
         let kinds = ["db", "appl", "config", "state", "route", "routes", "routes6", "lldp"];

@@ -6,6 +6,7 @@
 
 mod absent_vrfs;
 mod cabling;
+mod config_lines;
 mod device;
 mod eos;
 mod files;
@@ -18,6 +19,7 @@ mod listed;
 mod local;
 mod lower;
 mod missing;
+mod nxos;
 mod ovs;
 mod owners;
 mod policy;

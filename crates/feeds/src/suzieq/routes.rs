@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use hopcheck_model::{Family, Name, Prefix};
+use hopcheck_model::{Name, Prefix};
 use serde::Deserialize;
 
 use super::Polled;
 use super::store::{Row, Stored};
 use crate::device::{
     DEFAULT_VRF, Device, DeviceRoute, Devices, InterfaceKind, NextHop, RouteTarget, Tunnel,
-    dead_port, gateway, host,
+    dead_port, gateway, host, prefixes_of,
 };
 use crate::special_addresses::is_forwarded;
 use crate::{files, junos};
@@ -276,9 +276,7 @@ impl Routes<'_> {
     }
 
     fn hops_to(&self, vrf: &str, gateway: IpAddr, lookups: usize) -> Result<Vec<NextHop>, String> {
-        let (family, bits) = Family::split(gateway);
-        let mut around = (0..=family.width()).rev().map(|length| Prefix::new(family, bits, length));
-        let row = around.find_map(|it| self.by_prefix.get(&(vrf, it)));
+        let row = prefixes_of(gateway).find_map(|it| self.by_prefix.get(&(vrf, it)));
         let row = row.filter(|it| it.action == "forward");
         let row = row.ok_or_else(|| format!("its gateway, {gateway}, has no route"))?;
         let mut hops = self.next_hops(row, lookups)?;

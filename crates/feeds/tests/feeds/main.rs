@@ -14,6 +14,7 @@ mod missing;
 mod multipath;
 mod nat;
 mod nftables;
+mod nxos;
 mod odd_text;
 mod open_bugs;
 mod openflow;

@@ -27,6 +27,8 @@ enum Format {
     Ovs,
     /// Junos's JSON
     Junos,
+    /// Cisco NX-OS's JSON
+    Nxos,
     /// SuzieQ's Parquet store, of any of its platforms
     Suzieq,
 }
@@ -58,6 +60,7 @@ impl Args {
             Format::Sonic => hopcheck_feeds::Format::Sonic,
             Format::Ovs => hopcheck_feeds::Format::Ovs,
             Format::Junos => hopcheck_feeds::Format::Junos,
+            Format::Nxos => hopcheck_feeds::Format::Nxos,
             Format::Suzieq => hopcheck_feeds::Format::Suzieq,
         };
         let spinner = progress::spinner("importing");
