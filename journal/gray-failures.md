@@ -39,7 +39,21 @@ The load could also cause the loss, by filling the leader's link, and then the t
 [The rig](../experiments/gray-failures/run.py) gives each of eleven nodes a network namespace, with TLS and three sites 2 ms apart. Loss is of what the node sends. Each trouble lasts 6 s.
 These are single runs of `larkspur` on 16 cores of a busy machine, so compare each with its own calm. No answer was wrong or missing.
 
-FIGURES
+| p99 in ms, second by second | 9cc9a3a6, 20,000 a second | now, 5,000 a second | a new leader after |
+|---|---|---|---|
+| Calm | 38, 50, 42 | 41, 27, 34 | |
+| The leader loses 5% | 211, 213, 243, 224, 226, 626 | 197, 27, 29, 22, 30, 27 | Never, and now 0.9 s |
+| The leader loses 20% | 609, 719, 1,331, 819, 409, 153 | 618, 374, 45, 36, 43, 30 | 4.1 s, and now 0.9 s |
+| Its syncs take 1 s | 44, 36, 47, 38, 52, 51 | 64, 97, 28, 22, 20, 24 | Never, and now 1.3 s |
+| A gateway loses 5% | 211, 228, 181, 192, 155, 208 | 634, 169, 29, 88, 58, 29 | |
+| A gateway loses 20% | 662, 1,243, 666, 649, 662, 768 | 1,573, 651, 193, 118, 114, 100, in a run whose calm was 90 to 126 | |
+| A verifier loses 20% | 32, 35, 32, 47, 32, 34 | 28, 59, 35, 32, 32, 39 | |
+| Every node loses 2% | 121, 257, 192, 199, 211, 122 | 210, 218, 194, 104, 222, 210 | Never |
+| The leader's site is cut off | 335, 42, 103, 91, 119, 54 | 305, 34, 45, 38, 53, 47 | 0.15 s |
+
+The old build ran at scale 0.05 on seed 41, and the new at 0.02 on seed 42. In the new run no wait was over 751 ms, and we didn't note the longest for the site alone.
+**The two columns aren't like for like, and nothing ran at full size.** The new build at 20,000 a second had a calm p99 of 200 to 400 ms, and the old at 5,000 had 570 to 970, when the machine was busier.
+In that first run leaders were still left after 1.1, 1.1 and 1.4 s, and at no other time but for the site.
 
 ## What was wrong, or is left
 
