@@ -48,6 +48,8 @@ def test_every_described_call_answers_as_described(cluster: Cluster) -> None:
     check("get", "/v1/history?summary=true")
     check("put", "/v1/labels", {"switch": "tor*", "labels": {"role": "rack"}})
     check("get", "/v1/labels")
+    check("get", "/v1/whatif?each=link&each=switch&limit=3")
+    check("get", "/v1/whatif?drain=tor9", status=409)
     eventually(lambda: "summary" in call(gateway, "/v1/incidents")[2])
     check("get", "/v1/incidents")
     check("get", "/v1/history?result=fine", status=400)

@@ -210,6 +210,7 @@ def test_each_role_has_just_its_rights_over_http(estate: Estate, role: str) -> N
         ("PUT", "/v1/intents", {}, ADMIN),
         ("GET", "/v1/incidents", None, {*ROLES}),
         ("GET", "/v1/labels", None, {*ROLES}),
+        ("GET", "/v1/whatif?each=link", None, {*ROLES}),
         ("PUT", "/v1/labels", {}, ADMIN),
         ("GET", "/v1/history?summary=true", None, {*ROLES}),
         ("POST", "/v1/edits", {}, ADMIN),

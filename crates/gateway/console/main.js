@@ -7,6 +7,7 @@ import { startHistory } from "./history.js";
 import { startIncidents } from "./incidents.js";
 import { startTrace } from "./trace.js";
 import { startWaits } from "./waits.js";
+import { startWhatIf } from "./whatif.js";
 
 showCaller();
 startWaits();
@@ -16,4 +17,5 @@ startFeed(latestStatus);
 startHistory(latestStatus);
 startFaults(latestStatus);
 startTrace();
+startWhatIf();
 showAddressed();

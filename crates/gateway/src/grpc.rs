@@ -199,6 +199,7 @@ impl Hopcheck for Service {
     type DiffStream = Replies<JsonLines>;
     type PlanStream = Replies<JsonLines>;
     type FaultsStream = Replies<JsonLines>;
+    type WhatIfStream = Replies<JsonLines>;
     type IncidentsStream = Replies<JsonLines>;
     type LabelsStream = Replies<JsonLines>;
     type InterfacesStream = Replies<JsonLines>;
@@ -334,6 +335,11 @@ impl Hopcheck for Service {
 
     async fn faults(&self, request: Request<FaultsRequest>) -> Answer<JsonLines> {
         lines(self.0.questions.faults(request.into_inner()).await)
+    }
+
+    async fn what_if(&self, request: Request<hopcheck_api::WhatIfRequest>) -> Answer<JsonLines> {
+        peer(&request).must_read("")?;
+        lines(self.0.questions.what_if(request.into_inner()).await)
     }
 
     async fn incidents(&self, _: Request<hopcheck_api::IncidentsRequest>) -> Answer<JsonLines> {

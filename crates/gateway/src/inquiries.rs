@@ -90,6 +90,11 @@ impl Questions {
         self.inquire(Inquiry::Faults { cleared: request.cleared, quick: request.quick }).await
     }
 
+    pub async fn what_if(&self, request: api::WhatIfRequest) -> Lines {
+        check_size(&request)?;
+        self.inquire(Inquiry::WhatIf { each: request.each, drain: request.drain }).await
+    }
+
     pub async fn labels(&self, request: api::LabelsRequest) -> Lines {
         check_size(&request)?;
         let attempt = self.attempt(request.attempt).await?;

@@ -68,6 +68,11 @@ pub enum Inquiry {
     Labels(Option<(Bytes, bool, u64)>),
     /// A line for each of the busiest senders.
     Summary(Search),
+    /// A line for each failure. `each` has `link` and `switch`, and `drain` names or patterns.
+    WhatIf {
+        each: Vec<String>,
+        drain: Vec<String>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -536,6 +536,18 @@ class Client:
         """
         return self._get("incidents")
 
+    def whatif(
+        self, *, each: Literal["link", "switch"] | None = None, drain: str | Iterable[str] = ()
+    ) -> list[Json]:
+        """What each link's or switch's failure would do, the most harmful first.
+
+        Or with `drain`, that of all the switches that fit some names or patterns, at once. It waits
+        for as long as that takes. Last lines with `incomplete` are as for `faults`.
+        """
+        drained = [("drain", it) for it in ([drain] if isinstance(drain, str) else drain)]
+        query = urlencode([("each", each)] * (each is not None) + drained)
+        return self._lines("GET", f"/v1/whatif?{query}", None, math.inf)
+
     def labels(self) -> list[Json]:
         return self._get("labels")
 

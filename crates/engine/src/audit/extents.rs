@@ -85,7 +85,7 @@ impl Engine {
 impl Walker {
     /// Does the work on one class. `None` if that is too complex. Only classes that are can use up the budget,
     /// so no number of others does.
-    pub(super) fn within_limits<T>(
+    pub(crate) fn within_limits<T>(
         &mut self,
         plane: &Plane,
         work: impl FnOnce(&mut Self) -> Option<T>,

@@ -74,6 +74,8 @@ pub(crate) struct Walker {
     pub graphs_given_up: u64,
     /// All that its jobs have charged to their budgets.
     pub work: u64,
+    /// While a what-if screens a class: the only switches whose filters act, sorted.
+    pub heeded: Option<std::sync::Arc<[hopcheck_model::SwitchId]>>,
     room: Room,
 }
 
@@ -130,6 +132,7 @@ impl Walker {
             hits: Hits::default(),
             graphs_given_up: 0,
             work: 0,
+            heeded: None,
             room: Room::default(),
         }
     }
@@ -142,6 +145,9 @@ impl Walker {
     /// What the filters at an ingress of this stage do within the class.
     #[inline]
     pub fn guard(&mut self, view: View, class: &Class, stage: Stage, ingress: Ingress) -> GuardId {
+        if self.heeded.as_ref().is_some_and(|it| it.binary_search(&ingress.switch).is_err()) {
+            return GuardId::PERMIT;
+        }
         let config = view.config(ingress.switch);
         let ingresses = if stage == Stage::In { &config.arrivals } else { &config.departures };
         ingresses.ways[ingress.index as usize]

@@ -55,6 +55,7 @@ pub(crate) fn routes(gateway: &Arc<Gateway>, names: HostNames) -> Router {
         .route("/v1/faults", get(inquiries::faults))
         .route("/v1/incidents", get(inquiries::incidents))
         .route("/v1/labels", get(inquiries::labels).put(inquiries::set_labels).layer(small()))
+        .route("/v1/whatif", get(inquiries::what_if))
         .route("/v1/trace", get(inquiries::trace))
         .route("/v1/trust", post(inquiries::trust).layer(small()))
         .route("/v1/plan", post(inquiries::plan))

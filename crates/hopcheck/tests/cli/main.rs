@@ -60,4 +60,5 @@ mod up;
 mod upkeep;
 mod waivers;
 mod webhooks;
+mod whatif;
 mod whole_steps;

@@ -26,10 +26,7 @@ impl<S> Serving<'_, S> {
     pub async fn await_all_switches(&self, is_patient: bool) -> Result<Option<String>, Stop> {
         let asked = self.leadership.call(|leader| leader.moment()).await?;
         let blind = self.await_switches(asked, |_| is_patient).await?;
-        let listed: Vec<_> = blind.iter().map(|(spot, _)| spot).take(MOST_LISTED).collect();
-        let (listed, count) = (line(&listed), blind.len());
-        let gap = format!(r#"{{"incomplete":true,"blind_spots":{listed},"blind_count":{count}}}"#);
-        Ok((count > 0).then_some(gap))
+        Ok(gap(&Vec::from_iter(blind.into_iter().map(|(spot, _)| spot))))
     }
 
     /// The switches, in id order, that stay blind once those that are merely behind have been waited for.
@@ -88,6 +85,12 @@ impl<S> Serving<'_, S> {
             tokio::time::sleep(POLL).await;
         }
     }
+}
+
+/// The line that ends an answer about every switch, if some are blind.
+pub fn gap(blind: &[BlindSpot]) -> Option<String> {
+    let (listed, count) = (line(&&blind[..blind.len().min(MOST_LISTED)]), blind.len());
+    (count > 0).then(|| format!(r#"{{"incomplete":true,"blind_spots":{listed},"blind_count":{count}}}"#))
 }
 
 fn blind_to(leader: &Leader, asked: Moment) -> Blind {

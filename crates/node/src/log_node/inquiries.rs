@@ -103,6 +103,7 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         Inquiry::Faults { cleared, quick } => super::faults::serve(serving, cleared, quick).await?,
         Inquiry::Alerts(settings) => super::alerts::serve(serving, settings).await?,
         Inquiry::TestAlerts => super::alerts::test(serving).await?,
+        Inquiry::WhatIf { each, drain } => return super::whatif::serve(serving, each, drain).await,
         Inquiry::Incidents => super::incidents::serve(serving).await?,
         Inquiry::Labels(new) => super::incidents::labels(serving, new).await?,
         Inquiry::Summary(search) => {

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
     Action, Family, MaintenanceWindow, Name, Network, Op, Prefix, Switch, SwitchId, VrfId,
-    fits_pattern,
 };
 use hopcheck_model::{Port, Position, Scope};
 
@@ -71,20 +70,9 @@ pub fn subnets(
 }
 
 fn named_by(patterns: &[String], network: &Network) -> Result<BTreeSet<SwitchId>, String> {
-    let too_many = || Err(format!("a window may have up to {MOST_SWITCHES} switches"));
-    if patterns.len() > MOST_SWITCHES {
-        return too_many();
-    }
-    let mut all = BTreeSet::new();
-    for pattern in patterns {
-        let fitting = network.switches().filter(|(_, it)| fits_pattern(pattern, &it.name));
-        let fitting = Vec::from_iter(fitting.map(|(id, _)| id));
-        if fitting.is_empty() {
-            return Err(format!("there is no switch {pattern:?}"));
-        }
-        all.extend(fitting);
-    }
-    if all.len() > MOST_SWITCHES { too_many() } else { Ok(all) }
+    let all = network.switches_named_by(patterns)?;
+    let too_many = || format!("a window may have up to {MOST_SWITCHES} switches");
+    (all.len() <= MOST_SWITCHES).then_some(all).ok_or_else(too_many)
 }
 
 /// The routes that end at the switch. A default route or a summary holds other switches' subnets too.

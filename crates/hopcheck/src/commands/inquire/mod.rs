@@ -13,6 +13,7 @@ mod switch;
 mod tables;
 mod trace;
 mod waivers;
+mod whatif;
 
 pub use source::Source;
 
@@ -34,6 +35,7 @@ pub enum Command {
     Switch(switch::Command),
     Trace(trace::Args),
     Diff(diff::Args),
+    Whatif(whatif::Args),
     Show(tables::ShowArgs),
     Export(tables::ExportArgs),
 }
@@ -53,6 +55,7 @@ impl Command {
             Command::Switch(command) => block_on(command.run(printer)),
             Command::Trace(args) => args.run(printer),
             Command::Diff(args) => args.run(printer),
+            Command::Whatif(args) => args.run(printer),
             Command::Show(args) => block_on(args.run(printer)),
             Command::Export(args) => block_on(args.run(printer)),
         }
