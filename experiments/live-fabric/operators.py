@@ -60,8 +60,14 @@ def settled() -> set[tuple[str, str, str]]:
     return hops
 
 
+def are_cabled() -> bool:
+    """Whether links with a carrier join all the leaves."""
+    planes = [{it for it in PLANES if "LOWER_UP" in sh(leaf, f"ip link show up{it}")} for leaf in LEAVES]
+    return all(planes) and (set(PLANES) in planes or bool(set.intersection(*planes)))
+
+
 def shut_every_link(lab: Lab) -> None:
-    """A shut cuts off if pings stay lost, and otherwise needed new routes if BGP installed any."""
+    """A shut needed new routes if BGP installed any, or pings stay lost."""
     before = settled()
     until_traces_agree(lab)
     lab.until_whole()
@@ -72,7 +78,8 @@ def shut_every_link(lab: Lab) -> None:
         was_up = ",UP" in sh(router, f"ip link show {port}")
         sh(router, f"ip link set {port} down")
         has_new_routes = settled() - before
-        real = "cuts_off" if lost_flows() else "needs_new_routes" if has_new_routes else "survives"
+        real = "needs_new_routes" if has_new_routes or lost_flows() else "survives"
+        real = real if are_cabled() else "cuts_off"
         say(f"  {' '.join(link)}: said {line['outcome']}, was {real}")
         assert line["outcome"] == real, line
         sh(router, f"ip link set {port} {'up' if was_up else 'down'}")

@@ -10,7 +10,10 @@ use std::fmt;
 /// Which failures to try, one at a time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Failures {
-    Each { link: bool, switch: bool },
+    Each {
+        link: bool,
+        switch: bool,
+    },
     /// One failure, of all these switches at once.
     Drain(BTreeSet<SwitchId>),
 }
@@ -77,7 +80,9 @@ impl Failures {
     /// `each` has the words `link` and `switch`, and `drain` names or patterns. The error names the cause.
     pub fn parse(network: &Network, each: &[String], drain: &[String]) -> Result<Self, String> {
         if each.is_empty() == drain.is_empty() {
-            return Err("give either `each` (link or switch) or `drain` (a pattern of names)".into());
+            return Err(
+                "give either `each` (link or switch) or `drain` (a pattern of names)".into()
+            );
         }
         if let Some(word) = each.iter().find(|it| *it != "link" && *it != "switch") {
             return Err(format!("`each` may be link or switch, but not {word:?}"));
@@ -93,7 +98,9 @@ impl Failures {
     pub fn list(&self, network: &Network) -> Vec<Failure> {
         let name = |id| network.switch_name(id).clone();
         let (link, switch) = match self {
-            Self::Drain(all) => return vec![Failure::Switches(all.iter().copied().map(name).collect())],
+            Self::Drain(all) => {
+                return vec![Failure::Switches(all.iter().copied().map(name).collect())];
+            }
             &Self::Each { link, switch } => (link, switch),
         };
         let links = network.links().filter(|_| link).map(|[(a, a_port), (b, b_port)]| {
@@ -145,9 +152,16 @@ impl fmt::Display for Failure {
         match self {
             Self::Link([a, a_port, b, b_port]) => write!(f, "link {a} {a_port} to {b} {b_port}"),
             Self::Switch(name) => write!(f, "switch {name}"),
-            Self::Switches(all) if all.len() <= MOST_NAMED => write!(f, "draining {}", all.join(", ")),
+            Self::Switches(all) if all.len() <= MOST_NAMED => {
+                write!(f, "draining {}", all.join(", "))
+            }
             Self::Switches(all) => {
-                write!(f, "draining {} and {} more", all[..MOST_NAMED].join(", "), all.len() - MOST_NAMED)
+                write!(
+                    f,
+                    "draining {} and {} more",
+                    all[..MOST_NAMED].join(", "),
+                    all.len() - MOST_NAMED
+                )
             }
         }
     }

@@ -12,7 +12,11 @@ use crate::walk::Walker;
 type Listed = (SwitchId, Option<Vec<Dest>>);
 
 /// Also returns the prefixes that may have others, which are disjoint and in address order.
-pub(crate) fn deniers(plane: &Plane, walker: &mut Walker, most_listed: usize) -> (Vec<Listed>, Vec<Dest>) {
+pub(crate) fn deniers(
+    plane: &Plane,
+    walker: &mut Walker,
+    most_listed: usize,
+) -> (Vec<Listed>, Vec<Dest>) {
     let mut known = Causes::new(Listing { most_addresses: most_listed, counting_work: 0 });
     let areas = Areas::from_iter(Area::of(plane, &Match::ANY));
     let left = search(plane, &mut walker.core, (&areas, None), &[Kind::Inconsistent], &mut known);

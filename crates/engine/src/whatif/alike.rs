@@ -8,6 +8,7 @@
 //! Classes are *alike* if each switch sends them down the same live links and delivers them in the same way,
 //! and the heeded switches' filters and all doubts mean the same for them. So a rack's hosts are alike, wherever
 //! their addresses lie. That is told by a 128-bit hash, which a class gets from the one around it and its own routes.
+//! Its few routes that only [take next hops away](narrowings) are left out, and weighed against the group's screening.
 
 use std::hash::Hash;
 use std::sync::Arc;
@@ -24,6 +25,8 @@ use crate::sets::Set;
 use crate::store::{Dest, Ingress, LayerId, Plane, Rule, Side};
 use crate::walk::{Class, Mask, Walker};
 
+/// A class with more routes of its own is taken as it is.
+const MOST_OWN_ROUTES: usize = 64;
 /// A switch that is heeded in a prefix with more classes than this is heeded in all.
 const MOST_LISTED: usize = 4096;
 
@@ -51,7 +54,11 @@ impl Delivery {
         let by_an_edge = own.actions.get(action).does == Does::Forward
             && tables.live_ports(Side::After, switch, action).meets(&own.wiring(Side::After).edges);
         let is_wide = if by_an_edge { Local::is_summary(route) } else { route.length() == 0 };
-        (by_an_edge || action == ActionId::DELIVER).then_some(if is_wide { Self::Onward } else { Self::Own })
+        (by_an_edge || action == ActionId::DELIVER).then_some(if is_wide {
+            Self::Onward
+        } else {
+            Self::Own
+        })
     }
 }
 
@@ -71,19 +78,47 @@ pub(super) fn groups(plane: &Plane, walker: &mut Walker, doubts: &Mask) -> Vec<G
             continue;
         }
         let switches = heeded.in_class(&class);
+        let narrowed = switches.iter().flat_map(|it| narrowings(&class, it));
+        let hash = narrowed.fold(hash, |hash, it| hash ^ routes.of_replacing(&class, it));
         let key = match switches.as_deref().filter(|_| !heeded.stands_alone(&class)) {
             Some([]) => hash,
             Some(all) => hash ^ hash_of_filters(walker, &class, all, doubts),
             None => hash_of(class.id),
         };
         let index = *known.entry(key).or_insert_with(|| {
-            groups.push(Group { classes: Vec::new(), counted: 0, heeded: switches.map(Into::into) });
+            groups.push(Group {
+                classes: Vec::new(),
+                counted: 0,
+                heeded: switches.map(Into::into),
+            });
             groups.len() - 1
         });
         groups[index].classes.push(class.id);
         groups[index].counted += u64::from(plane.scope().holds(class.dest.first()));
     }
     groups
+}
+
+/// A class's own routes that leave a switch with some of the live links that it had, and change nothing else.
+pub(super) fn narrowings(class: &Class, heeded: &[SwitchId]) -> SmallVec<[Rule; 4]> {
+    let (tables, (own, outer)) =
+        (&class.plane.tables, class.levels.split_first().expect("it has a prefix"));
+    let narrows = |&Rule { switch, action }: &Rule| {
+        let Some(replaced) = outer.iter().find_map(|it| it.get(Side::After, switch)) else {
+            return false;
+        };
+        let wiring = tables.switch(switch).wiring(Side::After);
+        let [new, old] =
+            [action, replaced.action].map(|it| tables.live_ports(Side::After, switch, it));
+        new != old
+            && !new.is_empty()
+            && new.is_within(&old)
+            && old.is_within(&wiring.links)
+            && wiring.u_turns
+            && heeded.binary_search(&switch).is_err()
+    };
+    let are_few = tables.layers[class.id].len() <= MOST_OWN_ROUTES;
+    own.rules().take_while(|_| are_few).filter(narrows).collect()
 }
 
 fn hash_of(value: impl Hash) -> u128 {
@@ -93,7 +128,12 @@ fn hash_of(value: impl Hash) -> u128 {
 }
 
 /// A guard keeps its id until the walker is tidied.
-fn hash_of_filters(walker: &mut Walker, class: &Class, switches: &[SwitchId], doubts: &Mask) -> u128 {
+fn hash_of_filters(
+    walker: &mut Walker,
+    class: &Class,
+    switches: &[SwitchId],
+    doubts: &Mask,
+) -> u128 {
     let (view, mut hasher) = (class.plane.view(Side::After), Xxh3::new());
     class.dest.family().hash(&mut hasher);
     for &switch in switches {
@@ -133,10 +173,11 @@ impl RouteHashes {
                     }
                 };
                 all.resize(all.len().max(action.index() + 1), [0; 3]);
-                all[action.index()] = match Delivery::of(plane, Rule { switch, action }, Dest::default().prefix) {
-                    Some(_) => [0, 1, 32].map(hash),
-                    None => [hash(0); 3],
-                };
+                all[action.index()] =
+                    match Delivery::of(plane, Rule { switch, action }, Dest::default().prefix) {
+                        Some(_) => [0, 1, 32].map(hash),
+                        None => [hash(0); 3],
+                    };
             }
             all
         };
@@ -151,13 +192,15 @@ impl RouteHashes {
 
     /// What a class's own routes add, and what those that they replace did.
     fn of_own(&self, class: &Class) -> u128 {
-        let (own, outer) = class.levels.split_first().expect("a class has a prefix");
-        own.rules().fold(0, |hash, rule| {
-            let replaced = outer.iter().find_map(|level| {
-                Some(self.of(level.get(Side::After, rule.switch)?, level.dest.prefix))
-            });
-            hash ^ self.of(rule, own.dest.prefix) ^ replaced.unwrap_or(0)
-        })
+        class.levels[0].rules().fold(0, |hash, rule| hash ^ self.of_replacing(class, rule))
+    }
+
+    #[inline]
+    fn of_replacing(&self, class: &Class, rule: Rule) -> u128 {
+        let replaced = class.levels[1..].iter().find_map(|level| {
+            Some(self.of(level.get(Side::After, rule.switch)?, level.dest.prefix))
+        });
+        self.of(rule, class.dest.prefix) ^ replaced.unwrap_or(0)
     }
 }
 
@@ -187,7 +230,8 @@ impl Heeded {
             let steering = all.filter(|it| Shelf::FORWARDING.contains(&it.1.shelf));
             let doubted = doubts.rules.get(&switch).into_iter().flatten().map(|it| it.0);
             let matches = Vec::from_iter(steering.map(|it| filters.matching(it.0)).chain(doubted));
-            let mut dests = Vec::from_iter(matches.iter().flat_map(|it| Area::of(plane, it)).map(|it| it.dest));
+            let mut dests =
+                Vec::from_iter(matches.iter().flat_map(|it| Area::of(plane, it)).map(|it| it.dest));
             dests.sort_unstable();
             dests.dedup_by(|inside, around| around.contains(*inside));
             if dests.iter().any(|&it| plane.has_more_inside(it, MOST_LISTED)) {
@@ -200,7 +244,8 @@ impl Heeded {
         }
         let subnets = plane.local.iter().filter(|it| it.1.is_link).map(|it| it.1.matching());
         for subnet in subnets {
-            own.of_links.extend(Area::of(plane, &subnet).flat_map(|it| classes_meeting(plane, it.dest)));
+            own.of_links
+                .extend(Area::of(plane, &subnet).flat_map(|it| classes_meeting(plane, it.dest)));
         }
         own
     }

@@ -28,8 +28,37 @@ pub(super) struct Step {
 }
 
 impl Dominated {
-    pub fn needing(&self, element: Element) -> Set {
-        self.needs.binary_search_by_key(&element, |it| it.0).map_or(Set::NONE, |it| self.needs[it].1)
+    /// For a vertex with these steps, each cut down to the headers that it delivers. `own` takes its switch.
+    pub fn by_way_of(bdd: &mut Bdd, steps: &[Step], all: &[Self], own: Option<Element>) -> Self {
+        let delivered = steps.iter().fold(Set::NONE, |all, it| bdd.or(all, it.set));
+        // What all need, one step that delivers all must need.
+        let whole = steps.iter().position(|it| it.set == delivered);
+        let mut suspects = SmallVec::<[Element; 8]>::from_iter(own);
+        for step in whole.map_or(steps, |it| &steps[it..=it]) {
+            suspects.extend(step.link);
+            suspects.extend(step.to.iter().flat_map(|&to| &all[to].needs).map(|it| it.0));
+        }
+        suspects.sort_unstable();
+        suspects.dedup();
+        let needs = suspects.into_iter().filter_map(|element| {
+            let mut needing = delivered;
+            for step in steps.iter().filter(|it| own != Some(element) && it.link != Some(element)) {
+                let further = step.to.map_or(Set::NONE, |to| all[to].needing(element));
+                let avoiding = bdd.minus(step.set, further);
+                needing = bdd.minus(needing, avoiding);
+                if needing.is_empty() {
+                    break;
+                }
+            }
+            (!needing.is_empty()).then_some((element, needing))
+        });
+        Self { delivered, needs: needs.collect() }
+    }
+
+    fn needing(&self, element: Element) -> Set {
+        self.needs
+            .binary_search_by_key(&element, |it| it.0)
+            .map_or(Set::NONE, |it| self.needs[it].1)
     }
 }
 
@@ -42,10 +71,19 @@ pub(super) fn dominators(
 ) -> Vec<Dominated> {
     let (graph, slots) = (&analysis.graph, analysis.view.network.switch_slots());
     let (all, has_one_way) = (vec![Dominated::default(); graph.len()], vec![false; graph.len()]);
-    let mut pass = Pass { analysis, elements, all, has_one_way, has_a_needed_link: vec![false; slots], steps: Vec::new() };
+    let mut pass = Pass {
+        analysis,
+        elements,
+        all,
+        has_one_way,
+        has_a_needed_link: vec![false; slots],
+        steps: Vec::new(),
+    };
     for (members, is_cyclic) in graph.components() {
         let mut update = |walker: &mut Walker| {
-            members.iter().fold(false, |any, &it| any | pass.update(walker, it, barred.get(it).copied().unwrap_or_default()))
+            members.iter().fold(false, |any, &it| {
+                any | pass.update(walker, it, barred.get(it).copied().unwrap_or_default())
+            })
         };
         while update(walker) && is_cyclic && !walker.bdd.exhausted() {}
     }
@@ -53,7 +91,12 @@ pub(super) fn dominators(
 }
 
 /// A switch's vertex's steps out of its ports, which the graph itself doesn't tell apart.
-pub(super) fn port_steps(walker: &mut Walker, analysis: &Analysis, elements: &Elements, id: VertexId) -> Vec<Step> {
+pub(super) fn port_steps(
+    walker: &mut Walker,
+    analysis: &Analysis,
+    elements: &Elements,
+    id: VertexId,
+) -> Vec<Step> {
     let (graph, vertex) = (&analysis.graph, analysis.graph.vertex(id));
     let switch = vertex.switch().expect("only a switch has ports");
     let steps = walker.port_steps(analysis.view, analysis.class, vertex).into_iter();
@@ -99,42 +142,20 @@ impl Pass<'_> {
         self.find_steps(walker, id, barred);
         let (bdd, switch) = (&mut walker.bdd, self.analysis.graph.vertex(id).switch());
         bdd.spend(1 + self.steps.len() / 8);
-        let delivered = self.steps.iter().fold(Set::NONE, |all, it| bdd.or(all, it.set));
-        // What all need, one step that delivers all must need.
-        let whole = self.steps.iter().position(|it| it.set == delivered);
-        let mut suspects = SmallVec::<[Element; 8]>::new();
-        for step in whole.map_or(&self.steps[..], |it| &self.steps[it..=it]) {
-            suspects.extend(step.link);
-            suspects.extend(step.to.iter().flat_map(|&to| &self.all[to].needs).map(|it| it.0));
-        }
-        let own = switch.and_then(|it| self.elements.of_switch(it));
-        suspects.extend(own);
-        suspects.sort_unstable();
-        suspects.dedup();
-        let needs = suspects.into_iter().filter_map(|element| {
-            let set = if own == Some(element) { delivered } else { self.needing(bdd, element, delivered) };
-            (!set.is_empty()).then_some((element, set))
-        });
-        let new = Dominated { delivered, needs: needs.collect() };
+        let new = Dominated::by_way_of(
+            bdd,
+            &self.steps,
+            &self.all,
+            switch.and_then(|it| self.elements.of_switch(it)),
+        );
         for end in new.needs.iter().flat_map(|it| self.elements.ends(it.0)) {
             self.has_a_needed_link[end.index()] = true;
         }
-        let has_one_way = switch.is_none() && !in_just_one(bdd, self.steps.iter().map(|it| it.set)).is_empty();
+        let has_one_way =
+            switch.is_none() && !in_just_one(bdd, self.steps.iter().map(|it| it.set)).is_empty();
         let has_changed = self.all[id] != new || self.has_one_way[id] != has_one_way;
         (self.all[id], self.has_one_way[id]) = (new, has_one_way);
         has_changed
-    }
-
-    /// Those of the headers that no step delivers without the element.
-    fn needing(&self, bdd: &mut Bdd, element: Element, mut headers: Set) -> Set {
-        for step in self.steps.iter().filter(|it| it.link != Some(element)) {
-            let avoiding = bdd.minus(step.set, step.to.map_or(Set::NONE, |to| self.all[to].needing(element)));
-            headers = bdd.minus(headers, avoiding);
-            if headers.is_empty() {
-                break;
-            }
-        }
-        headers
     }
 
     /// It goes port by port only if a link of this switch may be needed: as the one way on, or further along the others.
@@ -142,13 +163,15 @@ impl Pass<'_> {
         let graph = &self.analysis.graph;
         let by_port = self.elements.has_links
             && graph.vertex(id).switch().is_some_and(|switch| {
-                self.has_a_needed_link[switch.index()] || graph.arcs(id).iter().any(|it| self.has_one_way[it.to()])
+                self.has_a_needed_link[switch.index()]
+                    || graph.arcs(id).iter().any(|it| self.has_one_way[it.to()])
             });
         self.steps.clear();
         if by_port {
             self.steps.extend(port_steps(walker, self.analysis, self.elements, id));
         }
-        let arcs = graph.arcs(id).iter().filter(|it| !by_port || graph.vertex(it.to()).switch().is_some());
+        let arcs =
+            graph.arcs(id).iter().filter(|it| !by_port || graph.vertex(it.to()).switch().is_some());
         self.steps.extend(arcs.map(|it| Step { set: it.set, link: None, to: Some(it.to()) }));
         let deliveries = graph.endings_at(id).iter().filter(|it| it.end == End::Delivered);
         self.steps.extend(deliveries.map(|it| Step { set: it.set, link: None, to: None }));

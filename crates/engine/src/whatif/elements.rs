@@ -35,7 +35,10 @@ impl Elements {
         match failures {
             Failures::Drain(switches) => all.push(of_switches(switches.iter().copied().collect())),
             &Failures::Each { link, switch } => {
-                let links = network.links().filter(|_| link).map(|it| it.map(|(id, port)| (id, port.clone())));
+                let links = network
+                    .links()
+                    .filter(|_| link)
+                    .map(|it| it.map(|(id, port)| (id, port.clone())));
                 all.extend(links.map(|it| Failing { link: Some(it), ..Failing::default() }));
                 all.extend(network.switches().filter(|_| switch).map(|it| of_switches(vec![it.0])));
             }
@@ -79,7 +82,9 @@ impl Elements {
         own.subnets.get_or_init(|| {
             let links = own.switches.iter().flat_map(|&id| {
                 network.switch(id).ports.iter().filter_map(move |(name, port)| match port {
-                    Port::Link { peer, peer_port } => Some([(id, name.clone()), (*peer, peer_port.clone())]),
+                    Port::Link { peer, peer_port } => {
+                        Some([(id, name.clone()), (*peer, peer_port.clone())])
+                    }
                     Port::Edge => None,
                 })
             });
@@ -95,15 +100,21 @@ impl Elements {
             for id in tables.switch_ids().filter(|&it| is_left(it)) {
                 let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(Side::After));
                 let is_an_end = self.ends(element).any(|it| it == id);
-                let is_cut = |port| is_an_end && self.of_link(id, switch.port_name(port)) == Some(element);
+                let is_cut =
+                    |port| is_an_end && self.of_link(id, switch.port_name(port)) == Some(element);
                 let live = wiring.live_links();
                 let peers = live.iter().filter(|&it| !is_cut(it)).map(|it| wiring.peer(it).0);
-                links.extend(peers.filter(|&it| it > id && is_left(it)).map(|it| [id.index(), it.index()]));
+                links.extend(
+                    peers.filter(|&it| it > id && is_left(it)).map(|it| [id.index(), it.index()]),
+                );
             }
             let mut members = Parts::of(tables.switch_ids().len(), links).members();
             members.sort_by_key(Vec::len);
             members.pop();
-            members.iter().flat_map(|all| all.iter().map(|&it| (SwitchId(it as u32), all[0]))).collect()
+            members
+                .iter()
+                .flat_map(|all| all.iter().map(|&it| (SwitchId(it as u32), all[0])))
+                .collect()
         });
         parts.get(&a) != parts.get(&b)
     }

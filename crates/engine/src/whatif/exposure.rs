@@ -10,8 +10,10 @@ use super::alike::Delivery;
 use super::dominators::{Dominated, dominators, in_just_one, port_steps};
 use super::elements::{Element, Elements};
 use crate::sets::{Bdd, Set};
-use crate::store::Side;
-use crate::walk::{Analysis, Class, Graph, Mask, Spot, State, Target, Tracer, VertexId, Walker};
+use crate::store::{Ingress, Side};
+use crate::walk::{
+    Analysis, Class, Graph, Mask, Spot, State, Target, Tracer, Vertex, VertexId, Walker,
+};
 
 /// Some headers fare so by a failure.
 pub(super) struct Exposure {
@@ -31,8 +33,8 @@ struct Entry {
 }
 
 pub(super) struct Survey<'a> {
-    analysis: Analysis<'a>,
-    elements: &'a Elements,
+    pub analysis: Analysis<'a>,
+    pub elements: &'a Elements,
     entries: Vec<Entry>,
     dominated: Vec<Dominated>,
     /// By vertex, the headers that come to it from an entry.
@@ -62,21 +64,33 @@ struct Findings<'a> {
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(walker: &mut Walker, class: &'a Class<'a>, elements: &'a Elements, doubts: &Mask) -> Self {
+    /// From the entries of the `sources`, if that lists any, and otherwise from all.
+    pub fn new(
+        walker: &mut Walker,
+        class: &'a Class<'a>,
+        sources: &[SwitchId],
+        elements: &'a Elements,
+        doubts: &Mask,
+    ) -> Self {
         let view = class.plane.view(Side::After);
-        let states = Vec::from_iter(view.network.switches().flat_map(|(switch, _)| {
+        let all = view.network.switches().map(|it| it.0).take_while(|_| sources.is_empty());
+        let states = Vec::from_iter(all.chain(sources.iter().copied()).flat_map(|switch| {
             let entries = view.config(switch).leading_entries().iter();
             entries.map(move |(index, arrival)| {
-                let ingress = crate::store::Ingress { switch, index: *index };
-                (State { switch, arrival: arrival.clone() }, crate::walk::Vertex::Ingress(ingress))
+                let ingress = Ingress { switch, index: *index };
+                (State { switch, arrival: arrival.clone() }, Vertex::Ingress(ingress))
             })
         }));
         let graph = Graph::explore(walker, view, class, states.iter().map(|it| it.1));
-        let entries = Vec::from_iter(states.into_iter().map(|(state, root)| Entry { state, vertex: graph.id(root) }));
+        let entries = Vec::from_iter(
+            states.into_iter().map(|(state, root)| Entry { state, vertex: graph.id(root) }),
+        );
         let analysis = Analysis::without_fates(view, class, graph);
         let graph = &analysis.graph;
         let dominated = dominators(walker, &analysis, elements, &[]);
-        let reached = graph.forward(&mut walker.bdd, entries.iter().map(|it| (it.vertex, Set::ALL)), |_| true);
+        let reached =
+            graph
+                .forward(&mut walker.bdd, entries.iter().map(|it| (it.vertex, Set::ALL)), |_| true);
         let mut deliverers = BTreeMap::<_, [Set; 2]>::new();
         for ending in graph.endings().iter().filter(|it| it.end == End::Delivered) {
             let set = walker.bdd.and(ending.set, reached[ending.vertex]);
@@ -88,10 +102,26 @@ impl<'a> Survey<'a> {
         }
         let unsure = (!doubts.rules.is_empty()).then(|| analysis.unsure(walker, doubts));
         let doubt = unsure.filter(|all| all.iter().any(|it| !it.is_empty())).map(|unsure| {
-            let met = Vec::from_iter((0..graph.len()).map(|it| doubts.at(walker, view, class, graph.vertex(it))));
+            let met = Vec::from_iter(
+                (0..graph.len()).map(|it| doubts.at(walker, view, class, graph.vertex(it))),
+            );
             Doubt { firm: dominators(walker, &analysis, elements, &met), met, unsure }
         });
         Self { analysis, elements, entries, dominated, reached, deliverers, doubt }
+    }
+
+    pub fn deliverers(&self) -> Vec<SwitchId> {
+        self.deliverers.keys().copied().collect()
+    }
+
+    /// Has a screening allow for switches that only other entries' packets come to.
+    pub fn allow_for(&mut self, deliverers: &[SwitchId]) {
+        self.deliverers.extend(deliverers.iter().map(|&it| (it, [Set::ALL, Set::NONE])));
+    }
+
+    /// By all paths and, if there are doubts, by the firm ones.
+    pub fn dominated(&self) -> impl Iterator<Item = &[Dominated]> {
+        [&self.dominated[..]].into_iter().chain(self.doubt.as_ref().map(|it| &it.firm[..]))
     }
 
     /// For a graph that has all filters.
@@ -115,7 +145,11 @@ impl<'a> Survey<'a> {
     }
 
     /// With the switch that is in doubt, if it is unknown. One that survives needs no witness.
-    pub fn witness(&self, bdd: &Bdd, exposure: &Exposure) -> Option<(Option<Casualty>, Option<SwitchId>)> {
+    pub fn witness(
+        &self,
+        bdd: &Bdd,
+        exposure: &Exposure,
+    ) -> Option<(Option<Casualty>, Option<SwitchId>)> {
         if exposure.grade == Grade::Lossy {
             return Some((None, None));
         }
@@ -123,15 +157,24 @@ impl<'a> Survey<'a> {
         let tracer = Tracer::new(&self.analysis, bdd, header);
         let doubt = self.doubt.as_ref().filter(|_| exposure.grade == Grade::Unknown);
         let own = self.entries.iter().find(|it| it.vertex == exposure.at);
-        let entry = own.filter(|it| doubt.is_none_or(|own| bdd.holds(own.unsure[it.vertex], &header))).or_else(|| {
-            let unsure = self.entries.iter().filter(|it| doubt.is_some_and(|own| bdd.holds(own.unsure[it.vertex], &header)));
-            let way = tracer.way(unsure.map(|it| it.vertex), |it, _| it == exposure.at)?;
-            self.entries.iter().find(|it| it.vertex == way[0])
-        })?;
-        let path = tracer.path_to(std::slice::from_ref(&entry.state), |it, _| it.end == End::Delivered);
+        let entry = own
+            .filter(|it| doubt.is_none_or(|own| bdd.holds(own.unsure[it.vertex], &header)))
+            .or_else(|| {
+                let unsure = self.entries.iter().filter(|it| {
+                    doubt.is_some_and(|own| bdd.holds(own.unsure[it.vertex], &header))
+                });
+                let way = tracer.way(unsure.map(|it| it.vertex), |it, _| it == exposure.at)?;
+                self.entries.iter().find(|it| it.vertex == way[0])
+            })?;
+        let path =
+            tracer.path_to(std::slice::from_ref(&entry.state), |it, _| it.end == End::Delivered);
         let doubted = doubt.and_then(|Doubt { met, unsure, .. }| {
-            let is_last = |id| bdd.holds(unsure[id], &header) && !tracer.next(id).any(|it| bdd.holds(unsure[it], &header));
-            let way = tracer.way([entry.vertex], |id, _| bdd.holds(met[id], &header) || is_last(id))?;
+            let is_last = |id| {
+                bdd.holds(unsure[id], &header)
+                    && !tracer.next(id).any(|it| bdd.holds(unsure[it], &header))
+            };
+            let way =
+                tracer.way([entry.vertex], |id, _| bdd.holds(met[id], &header) || is_last(id))?;
             graph.vertex(*way.last()?).switch()
         });
         let header = header.named(self.analysis.view.network);
@@ -168,7 +211,13 @@ impl Findings<'_> {
         bdd.minus(headers, spared)
     }
 
-    fn add(&mut self, bdd: &mut Bdd, (failure, grade): (Element, Grade), (at, set): (VertexId, Set), entries: u64) {
+    fn add(
+        &mut self,
+        bdd: &mut Bdd,
+        (failure, grade): (Element, Grade),
+        (at, set): (VertexId, Set),
+        entries: u64,
+    ) {
         if set.is_empty() {
             return;
         }
@@ -177,12 +226,18 @@ impl Findings<'_> {
         let own = self.found.entry((failure, grade)).or_insert_with(new);
         own.entries += entries;
         if own.header.is_none() {
-            (own.header, own.at) = (*self.picked.entry(set).or_insert_with(|| class.pick(bdd, set)), at);
+            (own.header, own.at) =
+                (*self.picked.entry(set).or_insert_with(|| class.pick(bdd, set)), at);
         }
     }
 
     /// Calls `note` for each element that an entry needs for headers that count, with how many entries that adds.
-    fn for_each_need(&mut self, bdd: &mut Bdd, all: &[Dominated], note: impl Fn(&mut Self, &mut Bdd, &Entry, Element, Set, u64)) {
+    fn for_each_need(
+        &mut self,
+        bdd: &mut Bdd,
+        all: &[Dominated],
+        note: impl Fn(&mut Self, &mut Bdd, &Entry, Element, Set, u64),
+    ) {
         let survey = self.survey;
         let mut counted = Vec::new();
         for alike in survey.entries.chunk_by(|a, b| a.state.switch == b.state.switch) {
@@ -197,7 +252,14 @@ impl Findings<'_> {
                     if !set.is_empty() {
                         let is_new = !counted.contains(&failure);
                         counted.extend(is_new.then_some(failure));
-                        note(self, bdd, entry, failure, set, if is_new { survey.entry_count(switch) } else { 0 });
+                        note(
+                            self,
+                            bdd,
+                            entry,
+                            failure,
+                            set,
+                            if is_new { survey.entry_count(switch) } else { 0 },
+                        );
                     }
                 }
             }
@@ -243,7 +305,9 @@ impl Findings<'_> {
         let failing = |id| graph.vertex(id).switch().and_then(|it| elements.of_switch(it));
         // Nothing comes by way of a drained switch.
         let past_a_drain = elements.drain().map(|_| {
-            graph.forward(bdd, entries.iter().map(|it| (it.vertex, Set::ALL)), |it| failing(it).is_none())
+            graph.forward(bdd, entries.iter().map(|it| (it.vertex, Set::ALL)), |it| {
+                failing(it).is_none()
+            })
         });
         let reached = past_a_drain.as_ref().unwrap_or(reached);
         let narrow = Vec::from_iter((0..graph.len()).map(|id| {
@@ -260,12 +324,17 @@ impl Findings<'_> {
                 let (peer, has_one_hop) = narrow[arc.to()];
                 let set = walker.bdd.and(arc.set, dominated[arc.to()].delivered);
                 let set = walker.bdd.and(set, reached[id]);
-                let mut failures = Vec::from_iter(peer.filter(|&it| Some(it) != failing(id)).map(|it| (it, set)));
+                let mut failures =
+                    Vec::from_iter(peer.filter(|&it| Some(it) != failing(id)).map(|it| (it, set)));
                 if has_one_hop && elements.has_links && !set.is_empty() {
                     let steps = port_steps(walker, analysis, elements, id);
                     let sole = in_just_one(&mut walker.bdd, steps.iter().map(|it| it.set));
                     let sole = walker.bdd.and(sole, set);
-                    failures.extend(steps.iter().filter_map(|it| Some((it.link?, walker.bdd.and(it.set, sole)))));
+                    failures.extend(
+                        steps
+                            .iter()
+                            .filter_map(|it| Some((it.link?, walker.bdd.and(it.set, sole)))),
+                    );
                 }
                 for (failure, set) in failures {
                     let set = self.counting(&mut walker.bdd, failure, set);
@@ -282,15 +351,28 @@ impl Findings<'_> {
             let set = bdd.and(set, unsure[entry.vertex]);
             own.add(bdd, (failure, Grade::Unknown), (entry.vertex, set), entries);
         });
-        let unproved = |it: &Entry| (it.vertex, walker.bdd.minus(dominated[it.vertex].delivered, firm[it.vertex].delivered));
+        let unproved = |it: &Entry| {
+            (it.vertex, walker.bdd.minus(dominated[it.vertex].delivered, firm[it.vertex].delivered))
+        };
         let seeds = Vec::from_iter(entries.iter().map(unproved));
-        let mut switches = Vec::from_iter(entries.iter().zip(&seeds).filter(|it| !it.1.1.is_empty()).map(|it| it.0.state.switch));
+        let mut switches = Vec::from_iter(
+            entries.iter().zip(&seeds).filter(|it| !it.1.1.is_empty()).map(|it| it.0.state.switch),
+        );
         switches.dedup();
         let count: u64 = switches.iter().map(|&it| survey.entry_count(it)).sum();
         let (graph, drain) = (&analysis.graph, elements.drain());
-        let is_drained = |id: &VertexId| drain.is_some() && graph.vertex(*id).switch().is_some_and(|it| elements.of_switch(it) == drain);
-        let reached = graph.forward(&mut walker.bdd, seeds.into_iter().filter(|it| !is_drained(&it.0)), |_| true);
-        for id in (0..graph.len()).filter(|&it| !reached[it].is_empty() && graph.vertex(it).switch().is_some()) {
+        let is_drained = |id: &VertexId| {
+            drain.is_some()
+                && graph.vertex(*id).switch().is_some_and(|it| elements.of_switch(it) == drain)
+        };
+        let reached = graph.forward(
+            &mut walker.bdd,
+            seeds.into_iter().filter(|it| !is_drained(&it.0)),
+            |_| true,
+        );
+        for id in (0..graph.len())
+            .filter(|&it| !reached[it].is_empty() && graph.vertex(it).switch().is_some())
+        {
             for step in port_steps(walker, analysis, elements, id) {
                 let Some(to) = step.to else { continue };
                 let set = walker.bdd.and(step.set, dominated[to].delivered);
@@ -298,8 +380,14 @@ impl Findings<'_> {
                 let peer = graph.vertex(to).switch().and_then(|it| elements.of_switch(it));
                 for failure in step.link.into_iter().chain(peer) {
                     let set = self.counting(&mut walker.bdd, failure, set);
-                    let known = self.found.get(&(failure, Grade::Unknown)).map_or(0, |it| it.entries);
-                    self.add(&mut walker.bdd, (failure, Grade::Unknown), (id, set), count.saturating_sub(known));
+                    let known =
+                        self.found.get(&(failure, Grade::Unknown)).map_or(0, |it| it.entries);
+                    self.add(
+                        &mut walker.bdd,
+                        (failure, Grade::Unknown),
+                        (id, set),
+                        count.saturating_sub(known),
+                    );
                 }
             }
         }

@@ -9,6 +9,7 @@
 //! | `elements` | numbers the failures, and knows whose addresses and cables they take |
 //! | `dominators` | what lies on all of a vertex's delivering paths |
 //! | `exposure` | what one graph says of each failure |
+//! | `narrowed` | whether a route that takes next hops away alters that |
 //!
 //! A group is *screened* once, with only the filters that can tell its paths apart. That may overstate harm,
 //! but never understates it. Only a walk with all filters gives an outcome, and a group gets one only while
@@ -18,8 +19,11 @@ mod alike;
 mod dominators;
 mod elements;
 mod exposure;
+mod narrowed;
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use hopcheck_model::{Casualty, Consequence, Failures, Network, Radius, Survival, SwitchId};
 use serde::{Deserialize, Serialize};
@@ -27,10 +31,11 @@ use serde::{Deserialize, Serialize};
 use self::alike::Group;
 use self::elements::{Element, Elements};
 use self::exposure::{Exposure, Survey};
+use self::narrowed::Scales;
 use crate::Engine;
 use crate::audit::unfinished;
 use crate::budget::Job;
-use crate::store::Plane;
+use crate::store::{LayerId, Plane};
 use crate::walk::{Class, Mask, Walker};
 
 /// Single headers are far cheaper to walk than a class, and one nearly always bears out all its screening.
@@ -76,6 +81,22 @@ pub struct Harms {
     too_complex: Option<String>,
 }
 
+/// What a screening speaks for.
+#[derive(Clone, Copy)]
+struct Part<'a> {
+    classes: &'a [LayerId],
+    /// The switches whose entries it is about. With none, it is about all.
+    sources: &'a [SwitchId],
+    heeded: &'a Option<Arc<[SwitchId]>>,
+}
+
+struct Screened {
+    found: Vec<Exposure>,
+    deliverers: Vec<SwitchId>,
+    /// The classes that need a screening of their own, each with its [`Part::sources`].
+    others: Vec<(LayerId, Vec<SwitchId>)>,
+}
+
 impl Engine {
     /// `blind` are the switches whose tables aren't known, in id order.
     pub fn what_if(&mut self, failures: &Failures, blind: &[SwitchId]) -> WhatIf {
@@ -102,51 +123,122 @@ impl WhatIf {
 
     /// The engine must be as it was when it made this, or a fork of that.
     pub fn work_on(&self, piece: usize, engine: &mut Engine, harms: &mut Harms) {
-        let group = &self.groups[piece];
-        let Some(mut open) = engine.between_steps(|plane, walker| self.screen(plane, walker, group))
+        let Group { classes, counted, heeded } = &self.groups[piece];
+        let Some(screened) = engine
+            .between_steps(|plane, walker| self.screen_all(plane, walker, &self.groups[piece]))
         else {
-            harms.too_complex = Some(unfinished(&engine.plane, engine.plane.dest_of(group.classes[0])));
-            return;
+            return harms.give_up_on_all(&engine.plane, classes[0]);
         };
-        open.iter().for_each(|it| harms.count(it, group.counted));
+        let Screened { found, deliverers, others } = screened;
+        let known = BTreeSet::from_iter(found.iter().map(|it| (it.failure, it.grade)));
+        found.iter().for_each(|it| harms.count(it, *counted));
+        self.bear_out(found, Part { classes, sources: &[], heeded }, engine, harms);
+        for (class, sources) in others {
+            let part = Part { classes: &[class], sources: &sources, heeded };
+            let Some(found) =
+                engine.between_steps(|plane, walker| self.screen(plane, walker, part, &deliverers))
+            else {
+                return harms.give_up_on_all(&engine.plane, class);
+            };
+            let counted = u64::from(engine.scope().holds(engine.plane.dest_of(class).first()));
+            let new = found.iter().filter(|it| !known.contains(&(it.failure, it.grade)));
+            new.for_each(|it| harms.count(it, counted));
+            self.bear_out(found, part, engine, harms);
+        }
+    }
+
+    /// Screens a group without its narrowing routes, and weighs those. `None` if it is too complex.
+    fn screen_all(&self, plane: &Plane, walker: &mut Walker, group: &Group) -> Option<Screened> {
+        let narrowings = |id| {
+            group
+                .heeded
+                .as_ref()
+                .map(|it| alike::narrowings(&Class::new(plane, id), it))
+                .unwrap_or_default()
+        };
+        let narrowed = Vec::from_iter(narrowings(group.classes[0]).iter().map(|it| it.switch));
+        let class = Class::new(plane, group.classes[0]).without_own_routes(&narrowed);
+        heeding(plane, walker, &group.heeded, |walker| {
+            let survey = Survey::new(walker, &class, &[], &self.elements, &self.wider_doubts);
+            let (found, scales) = (survey.at_worst(walker), LazyCell::new(|| Scales::new(&survey)));
+            let mut others = Vec::new();
+            for &id in &group.classes {
+                let routes = narrowings(id);
+                if routes.is_empty() || walker.bdd.exhausted() {
+                    continue;
+                }
+                walker.bdd.allow(plane.settings.work_limit);
+                let affected = scales.affected(&mut walker.bdd, &routes);
+                if affected.as_ref().is_none_or(|it| !it.is_empty()) {
+                    others.push((id, affected.unwrap_or_default()));
+                }
+            }
+            Screened { found, deliverers: survey.deliverers(), others }
+        })
+    }
+
+    fn screen(
+        &self,
+        plane: &Plane,
+        walker: &mut Walker,
+        part: Part,
+        deliverers: &[SwitchId],
+    ) -> Option<Vec<Exposure>> {
+        let class = Class::new(plane, part.classes[0]);
+        heeding(plane, walker, part.heeded, |walker| {
+            let mut survey =
+                Survey::new(walker, &class, part.sources, &self.elements, &self.wider_doubts);
+            survey.allow_for(deliverers);
+            survey.at_worst(walker)
+        })
+    }
+
+    /// Walks with all filters until nothing that a screening has found is graver than what is known.
+    fn bear_out(
+        &self,
+        mut open: Vec<Exposure>,
+        part: Part,
+        engine: &mut Engine,
+        harms: &mut Harms,
+    ) {
         let mut tried = Vec::new();
         while harms.keep_graver(&mut open)
             && tried.len() < MOST_HEADERS
-            && let Some(header) = open.iter().filter_map(|it| it.header).find(|it| !tried.contains(it))
+            && let Some(header) =
+                open.iter().filter_map(|it| it.header).find(|it| !tried.contains(it))
         {
             tried.push(header);
             engine.between_steps(|plane, walker| {
-                self.walk(walker, &Class::new(plane, group.classes[0]).only(&header), harms)
+                self.walk(walker, &Class::new(plane, part.classes[0]).only(&header), part, harms)
             });
         }
-        for &id in &group.classes {
+        for &id in part.classes {
             if !harms.keep_graver(&mut open) {
                 break;
             }
-            if !engine.between_steps(|plane, walker| self.walk(walker, &Class::new(plane, id), harms)) {
+            let whole = Part { sources: &[], ..part };
+            if !engine.between_steps(|plane, walker| {
+                self.walk(walker, &Class::new(plane, id), whole, harms)
+            }) {
                 let dest = unfinished(&engine.plane, engine.plane.dest_of(id));
                 open.drain(..).for_each(|it| harms.give_up_on(&it, &dest));
             }
         }
     }
 
-    /// `None` if it is too complex.
-    fn screen(&self, plane: &Plane, walker: &mut Walker, group: &Group) -> Option<Vec<Exposure>> {
-        let class = Class::new(plane, group.classes[0]);
-        walker.heeded = group.heeded.clone();
-        let found = walker.within_limits(plane, |walker| {
-            Some(Survey::new(walker, &class, &self.elements, &self.wider_doubts).at_worst(walker))
-        });
-        walker.heeded = None;
-        found
-    }
-
     /// Notes what it finds. False if it is too complex.
-    fn walk(&self, walker: &mut Walker, class: &Class, harms: &mut Harms) -> bool {
+    fn walk(&self, walker: &mut Walker, class: &Class, part: Part, harms: &mut Harms) -> bool {
+        // Only all entries' paths tell who else delivers, and what a switch's filters make its own.
+        let is_heeded = |it: &SwitchId| part.heeded.as_ref().is_none_or(|all| all.contains(it));
+        let is_sure = |it: &Exposure| {
+            part.sources.is_empty()
+                || it.grade != Grade::CutsOff
+                    && !self.elements.switches(it.failure).iter().any(is_heeded)
+        };
         let found = walker.within_limits(class.plane, |walker| {
-            let survey = Survey::new(walker, class, &self.elements, &self.doubts);
+            let survey = Survey::new(walker, class, part.sources, &self.elements, &self.doubts);
             let mut found = survey.exactly(walker);
-            found.retain(|it| it.header.is_some());
+            found.retain(|it| it.header.is_some() && is_sure(it));
             harms.keep_graver(&mut found);
             let shown = |it: Exposure| {
                 let (witness, doubted) = survey.witness(&walker.bdd, &it)?;
@@ -166,10 +258,25 @@ impl WhatIf {
         let name = network.switch_name(switch);
         match self.blind.contains(&switch) {
             true => format!("the tables of {name} aren't known"),
-            false if self.doubts.rules.contains_key(&switch) => format!("{name} has an unmodelled rule"),
+            false if self.doubts.rules.contains_key(&switch) => {
+                format!("{name} has an unmodelled rule")
+            }
             false => format!("a link of {name} leads to a switch whose ports aren't known"),
         }
     }
+}
+
+/// Does the work with only these switches' filters. `None` if it is too complex.
+fn heeding<T>(
+    plane: &Plane,
+    walker: &mut Walker,
+    heeded: &Option<Arc<[SwitchId]>>,
+    work: impl FnOnce(&mut Walker) -> T,
+) -> Option<T> {
+    walker.heeded = heeded.clone();
+    let done = walker.within_limits(plane, |walker| Some(work(walker)));
+    walker.heeded = None;
+    done
 }
 
 impl Harms {
@@ -186,7 +293,9 @@ impl Harms {
             let (outcome, blast) = match (grade, &self.too_complex) {
                 (Grade::CutsOff, _) => (Survival::CutsOff, Some(lost)),
                 (Grade::NeedsNewRoutes, _) => (Survival::NeedsNewRoutes, Some(lost)),
-                (Grade::Unknown, _) if lost.pairs > in_doubt.pairs => (Survival::Unknown, Some(lost)),
+                (Grade::Unknown, _) if lost.pairs > in_doubt.pairs => {
+                    (Survival::Unknown, Some(lost))
+                }
                 (Grade::Unknown, _) => (Survival::Unknown, Some(in_doubt)),
                 (_, Some(dest)) => {
                     reason = Some(format!("{dest} is too complex"));
@@ -195,7 +304,11 @@ impl Harms {
                 (_, None) => (Survival::Survives, None),
             };
             // The shard in which a prefix begins counts it, but may have none of its addresses.
-            let blast = blast.map(|it| Radius { prefixes: it.prefixes.max(1), pairs: it.pairs.max(it.entries), ..it });
+            let blast = blast.map(|it| Radius {
+                prefixes: it.prefixes.max(1),
+                pairs: it.pairs.max(it.entries),
+                ..it
+            });
             let loses_packets = (outcome == Survival::Survives).then_some(grade == Grade::Lossy);
             Consequence { fails, outcome, loses_packets, reason, witness, blast }
         };
@@ -215,7 +328,9 @@ impl Harms {
 
     /// Keeps those that are graver than what is known. Says whether any is left.
     fn keep_graver(&self, all: &mut Vec<Exposure>) -> bool {
-        all.retain(|it| self.by_failure.get(&it.failure).is_none_or(|known| it.grade > known.grade));
+        all.retain(|it| {
+            self.by_failure.get(&it.failure).is_none_or(|known| it.grade > known.grade)
+        });
         !all.is_empty()
     }
 
@@ -224,9 +339,15 @@ impl Harms {
         let radius = Radius { prefixes, entries, pairs: prefixes * entries };
         match exposure.grade {
             _ if entries == 0 => {}
-            Grade::Unknown => self.by_failure.entry(exposure.failure).or_default().in_doubt.add(radius),
+            Grade::Unknown => {
+                self.by_failure.entry(exposure.failure).or_default().in_doubt.add(radius)
+            }
             _ => self.by_failure.entry(exposure.failure).or_default().lost.add(radius),
         }
+    }
+
+    fn give_up_on_all(&mut self, plane: &Plane, class: LayerId) {
+        self.too_complex = Some(unfinished(plane, plane.dest_of(class)));
     }
 
     /// That packets may be lost for a while is the safe thing to say, and anything graver is unknown.

@@ -234,7 +234,9 @@ pub(super) async fn what_if(
             "each" => request.each.push(value),
             "drain" => request.drain.push(value),
             "limit" => limit = value.parse().map_err(|it| bad(format!("limit: {it}")))?,
-            _ => return Err(bad(format!("unknown field `{name}`; give `each`, `drain` or `limit`"))),
+            _ => {
+                return Err(bad(format!("unknown field `{name}`; give `each`, `drain` or `limit`")));
+            }
         }
     }
     let mut all = gateway.patiently(gateway.questions.what_if(request)).await?;

@@ -7,7 +7,11 @@ use crate::harness::{Cluster, Run, base, change, fabric, route};
 /// On files, with more lines after the healthy base.
 fn on_files(more: &str, words: &str) -> Run {
     let flags = ["whatif", "--json", "--network", "network.json", "--base", "-"];
-    Run::new(fabric().path(), &Vec::from_iter(flags.into_iter().chain(words.split(' '))), &(base() + more))
+    Run::new(
+        fabric().path(),
+        &Vec::from_iter(flags.into_iter().chain(words.split(' '))),
+        &(base() + more),
+    )
 }
 
 /// Each that doesn't survive, as its outcome and the names of what fails.
@@ -36,13 +40,15 @@ fn a_redundant_fabric_survives_each_failure_but_says_which_lose_packets_meanwhil
 
 #[test]
 fn a_route_or_an_acl_that_leaves_one_path_needs_new_routes() {
-    let expected = ["tor1,up1,spine1,t1", "tor2,up1,spine1,t2", "spine1"].map(|it| format!("needs_new_routes {it}"));
+    let expected = ["tor1,up1,spine1,t1", "tor2,up1,spine1,t2", "spine1"]
+        .map(|it| format!("needs_new_routes {it}"));
     let run = on_files(&one_uplink(0), "--each link --each switch").exits(1);
     assert_eq!(harmful(&run), expected);
     assert_eq!(run.json()[0]["blast"], json!({"prefixes": 1, "entries": 2, "pairs": 2}));
 
     let ssh = json!({"dst": "10.1.2.0/24", "proto": 6, "dport": 22});
-    let deny = json!({"op": "set_filter", "id": "a", "priority": 1, "match": ssh, "action": "deny"});
+    let deny =
+        json!({"op": "set_filter", "id": "a", "priority": 1, "match": ssh, "action": "deny"});
     let run = on_files(&change("spine2", 0, &[deny]), "--each link --each switch").exits(1);
     assert_eq!(harmful(&run), expected);
     assert_eq!(run.json()[0]["witness"]["header"]["dport"], 22);
@@ -55,19 +61,30 @@ fn a_links_own_subnet_does_not_count_for_it() {
     let routes = change("spine1", 0, &[deliver]) + &change("tor1", 0, &[route(dst, &["up1"])]);
     assert_eq!(harmful(&on_files(&routes, "--each link")), ["needs_new_routes tor1,up1,spine1,t1"]);
     let local = [json!({"op": "set_local", "id": "a", "dst": dst, "link": true})];
-    on_files(&(routes + &change("spine1", 0, &local) + &change("tor1", 0, &local)), "--each link").exits(0);
+    on_files(&(routes + &change("spine1", 0, &local) + &change("tor1", 0, &local)), "--each link")
+        .exits(0);
 }
 
 #[test]
 fn what_leaves_only_paths_through_an_unmodelled_rule_is_unknown() {
-    let rule = json!({"op": "set_unmodelled", "id": "u", "match": {"dst": "10.1.2.0/24"}, "why": "NAT"});
-    let run = on_files(&change("spine2", 0, std::slice::from_ref(&rule)), "--each link --each switch").exits(3);
-    let expected = ["tor1,up1,spine1,t1", "tor2,up1,spine1,t2", "spine1"].map(|it| format!("unknown {it}"));
+    let rule =
+        json!({"op": "set_unmodelled", "id": "u", "match": {"dst": "10.1.2.0/24"}, "why": "NAT"});
+    let run =
+        on_files(&change("spine2", 0, std::slice::from_ref(&rule)), "--each link --each switch")
+            .exits(3);
+    let expected =
+        ["tor1,up1,spine1,t1", "tor2,up1,spine1,t2", "spine1"].map(|it| format!("unknown {it}"));
     assert_eq!(harmful(&run), expected);
     let first = &run.json()[0];
-    assert_eq!((&first["reason"], &first["witness"]["header"]["dst"]), (&json!("spine2 has an unmodelled rule"), &json!("10.1.2.0")));
+    assert_eq!(
+        (&first["reason"], &first["witness"]["header"]["dst"]),
+        (&json!("spine2 has an unmodelled rule"), &json!("10.1.2.0"))
+    );
     // At the source it may send packets any way, so that no path is sure.
-    assert_eq!(harmful(&on_files(&change("tor1", 0, &[rule]), "--each switch")), ["unknown spine1", "unknown spine2"]);
+    assert_eq!(
+        harmful(&on_files(&change("tor1", 0, &[rule]), "--each switch")),
+        ["unknown spine1", "unknown spine2"]
+    );
 }
 
 #[test]
@@ -87,7 +104,8 @@ fn a_cluster_answers_as_files_do_but_not_for_a_blind_switch() {
     let cluster = Cluster::fabric(&[]);
     cluster.submit(&one_uplink(1)).exits(0);
     let each = ["--each", "link", "--each", "switch"];
-    let (run, files) = (cluster.run("whatif", &each, "").exits(1), on_files(&one_uplink(0), &each.join(" ")));
+    let (run, files) =
+        (cluster.run("whatif", &each, "").exits(1), on_files(&one_uplink(0), &each.join(" ")));
     assert_eq!(run.stdout.replace("\"seq\":1", "\"seq\":0"), files.stdout);
     assert_eq!(run.json()[0]["witness"]["paths"][0]["hops"][0]["seq"], 1);
 

@@ -90,7 +90,8 @@ impl<S> Serving<'_, S> {
 /// The line that ends an answer about every switch, if some are blind.
 pub fn gap(blind: &[BlindSpot]) -> Option<String> {
     let (listed, count) = (line(&&blind[..blind.len().min(MOST_LISTED)]), blind.len());
-    (count > 0).then(|| format!(r#"{{"incomplete":true,"blind_spots":{listed},"blind_count":{count}}}"#))
+    (count > 0)
+        .then(|| format!(r#"{{"incomplete":true,"blind_spots":{listed},"blind_count":{count}}}"#))
 }
 
 fn blind_to(leader: &Leader, asked: Moment) -> Blind {

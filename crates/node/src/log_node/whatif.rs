@@ -12,7 +12,11 @@ use super::requests::{Serving, Stop};
 /// A large network has too many lines for one reply.
 const LINES_PER_REPLY: usize = 1000;
 
-pub async fn serve(serving: &mut Serving<'_>, each: Vec<String>, drain: Vec<String>) -> Result<(), Stop> {
+pub async fn serve(
+    serving: &mut Serving<'_>,
+    each: Vec<String>,
+    drain: Vec<String>,
+) -> Result<(), Stop> {
     serving.must_have_base()?;
     let network = serving.network()?;
     let own = network.clone();

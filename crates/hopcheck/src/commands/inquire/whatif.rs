@@ -51,7 +51,8 @@ impl Args {
 
     fn on_files(&self, printer: &mut Printer) -> anyhow::Result<Vec<Consequence>> {
         let network = self.source.network()?;
-        let failures = Failures::parse(&network, &self.each, &self.drain).map_err(anyhow::Error::msg)?;
+        let failures =
+            Failures::parse(&network, &self.each, &self.drain).map_err(anyhow::Error::msg)?;
         let empty = || Engine::new(network.clone(), Scope::everything());
         let (mut engine, _) = self.source.load(&network, Vec::new(), empty)?;
         printer.admit_unmodelled(engine.unmodelled_switches());
@@ -75,8 +76,11 @@ impl Args {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let mut harms = Harms::default();
         thread::scope(|scope| {
-            let start = |fork| thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, || work(fork));
-            let threads = (0..cores.min(count.div_ceil(PIECES_AT_A_TIME))).map(|_| start(engine.fork()));
+            let start = |fork| {
+                thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, || work(fork))
+            };
+            let threads =
+                (0..cores.min(count.div_ceil(PIECES_AT_A_TIME))).map(|_| start(engine.fork()));
             for thread in threads.collect::<Result<Vec<_>, _>>()? {
                 harms.merge(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
             }
@@ -92,7 +96,10 @@ fn print(all: &[Consequence], printer: &mut Printer) -> anyhow::Result<()> {
         printer.either(it, plain(it, index < MOST_WITNESSES))?;
     }
     if all.len() > shown {
-        printer.text(format_args!("and {} more, which --json lists", HumanCount((all.len() - shown) as u64)))?;
+        printer.text(format_args!(
+            "and {} more, which --json lists",
+            HumanCount((all.len() - shown) as u64)
+        ))?;
     }
     printer.raise(match all.first().map(|it| it.outcome) {
         Some(Survival::CutsOff | Survival::NeedsNewRoutes) => Exit::Unsafe,
@@ -100,10 +107,14 @@ fn print(all: &[Consequence], printer: &mut Printer) -> anyhow::Result<()> {
         Some(Survival::Survives) | None => Exit::Safe,
     });
     let counts = all.chunk_by(|a, b| word(a) == word(b));
-    let counts = counts.map(|it| format!("{} {}", HumanCount(it.len() as u64), word(&it[0]).to_lowercase()));
+    let counts =
+        counts.map(|it| format!("{} {}", HumanCount(it.len() as u64), word(&it[0]).to_lowercase()));
     let counts = Vec::from_iter(counts).join(", ");
     let total = HumanCount(all.len() as u64);
-    Ok(printer.text(format_args!("Failures: {total}{}{counts}.", if all.is_empty() { "" } else { "; " }))?)
+    Ok(printer.text(format_args!(
+        "Failures: {total}{}{counts}.",
+        if all.is_empty() { "" } else { "; " }
+    ))?)
 }
 
 fn word(it: &Consequence) -> &'static str {
