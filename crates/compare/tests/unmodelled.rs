@@ -270,7 +270,7 @@ fn weighing_every_class_gives_the_same_results() {
             _ => plain,
         };
         let case = with_two_rules(seed, features);
-        let every_class = Settings { proof: None, sweeping: None, ..Settings::default() };
+        let every_class = Settings { proof: None, sweeping: None, shortcuts: false, ..Settings::default() };
         let mut set_ups = [Settings::default(), Settings::tiny(), every_class]
             .map(|it| Shards::new("", &case, it, &[]));
         for (number, Turn { way, step }) in case.turns.iter().enumerate() {
