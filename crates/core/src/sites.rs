@@ -66,12 +66,32 @@ impl Examiner<'_, '_> {
         if self.given.sites.is_none() || !self.given.is_broad && self.leads_to_few(side, node) {
             return false;
         }
+        if self.first_path_meets_a_site(side, node, kinds) {
+            return false;
+        }
         let Some(place) = self.region(side, kinds) else { return false };
         let is_outside = self.regions[place].2.as_ref().is_some_and(|it| !it.has(node));
         if is_outside {
             self.claim_region(place);
         }
         is_outside
+    }
+
+    /// One path costs far less than a region that turns out to hold the whole network.
+    fn first_path_meets_a_site(&mut self, side: Side, root: NodeId, kinds: Kinds) -> bool {
+        let (sites, mut seen) = (self.given.sites.unwrap_or_default(), Seen::default());
+        let mut next = Some(root);
+        while let Some(node) = next.filter(|&it| seen.insert(it)) {
+            let switch = self.reach.graph.node(node).switch;
+            let is_its = |site: &Site| site.switch == switch && site.kinds.intersects(kinds);
+            if self.reach.is_site(switch) && sites.iter().any(is_its) {
+                return true;
+            }
+            let graph = &mut self.reach.graph;
+            let first = graph.hop(side, node).legs.clone().next();
+            next = first.and_then(|it| graph.arc_from(side, node, it, 0)).map(|it| it.to);
+        }
+        false
     }
 
     /// Whether a changed node is at no site and has no arc to a node that leads to one, on either side. If
@@ -98,9 +118,28 @@ impl Examiner<'_, '_> {
     /// Whether the sites of a fault are few, and no entry's path has it at any. If so, that is claimed.
     /// A mark is often a false alarm, and the whole network may lie upstream of it.
     pub(crate) fn are_sites_harmless(&mut self, fault: Goal) -> bool {
-        let Some(sites) = self.given.sites.filter(|_| !self.changed.has_rewrites) else {
+        self.given.sites.is_some_and(|sites| self.are_harmless(sites, fault))
+    }
+
+    /// Likewise for losses, if the step has marked one of a narrow cube's few sites. Where switches make no
+    /// U-turns, most steps that make a loop do, and few of those lose a packet.
+    pub(crate) fn has_only_idle_marks_of_loss(&mut self) -> bool {
+        let (given, tables) = (self.given, self.reach.graph.tables);
+        let is_moot = self.changed.gaining.is_empty() && self.changed.losing.is_empty();
+        given.sites.or(given.likely_sites).is_some_and(|sites| {
+            !given.is_broad
+                && !is_moot
+                && sites.len() <= MOST_SITES * 2
+                && sites.iter().any(|it| tables.switch(it.switch).is_touched)
+                && self.are_harmless(sites, Goal::Lost)
+        })
+    }
+
+    fn are_harmless(&mut self, sites: &[Site], fault: Goal) -> bool {
+        // A rewritten packet may loop through a site whose plain nodes don't.
+        if fault == Goal::Loop && self.changed.has_rewrites {
             return false;
-        };
+        }
         let sites = sites.iter().filter(|site| site.kinds.contains(kinds_of(fault)));
         let are_harmless =
             |own: &mut Self| {
