@@ -42,10 +42,14 @@ impl Examiner<'_, '_> {
         let known = self.regions.iter().position(|it| (it.0, it.1) == (side, kinds));
         let place = known.unwrap_or_else(|| {
             let most = self.given.scaled(MOST_LINKS_BEHIND[usize::from(self.given.is_broad)]);
-            let region = (sites.clone().count() * 16 <= most).then(|| {
+            let is_worth_a_try = sites.clone().count() * 16 <= most
+                && (self.given.is_broad || self.reach.store.large_regions.is_due());
+            let region = is_worth_a_try.then(|| {
                 let seeds = sites.flat_map(|site| self.reach.graph.nodes_at(site.switch));
                 let seeds: SmallVec<[NodeId; 8]> = seeds.collect();
-                Region::before(self.reach, side, &seeds, most)
+                let region = Region::before(self.reach, side, &seeds, most);
+                self.reach.store.large_regions.note(region.is_none());
+                region
             });
             self.regions.push((side, kinds, region.flatten()));
             self.regions.len() - 1
