@@ -384,15 +384,14 @@ fn a_mark_brings_packets_to_a_rule_only_if_their_matches_overlap() {
     let links = [["s", "m"], ["m", "x"]].map(|[a, b]| [a, b, b, a]);
     let outcome = |ruled_proto: u8| {
         let mark = filter(json!({"proto": 17, "dscp": 0}), json!({"set": {"dscp": 46}}));
-        let rule =
-            json!({"op": "set_unmodelled", "id": "u", "match": {"proto": ruled_proto, "dscp": 46}});
+        let rule = json!({"op": "set_unmodelled", "id": "u", "why": "", "match": {"proto": ruled_proto, "dscp": 46}});
         let mut lines = vec![format!("network {}", json!({"switches": switches, "links": links}))];
         for (switch, ops) in
             [("s", vec![route("h")]), ("m", vec![route("x"), mark]), ("x", vec![route("h"), rule])]
         {
             lines.push(format!("base {}", json!({"switch": switch, "ops": ops})));
         }
-        let steer = filter(json!({"dscp": 0}), json!({"ports": ["m"]}));
+        let steer = filter(json!({"dst": "0.0.0.0/0", "dscp": 0}), json!({"ports": ["m"]}));
         let change = json!({"switch": "s", "seq": 1, "ops": [steer]});
         lines.push(format!("turn Judge\nchange {change}"));
         by_engine(&lines.join("\n").parse().unwrap())[0].outcome()
