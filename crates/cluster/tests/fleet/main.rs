@@ -2,6 +2,7 @@
 //! leaders die. Every verdict is compared with one engine that holds everything.
 
 mod backlogs;
+mod diffs;
 mod early_intents;
 mod filters;
 mod gaps;
@@ -219,7 +220,7 @@ fn an_audit_outlives_the_replica_that_was_asked() {
         world.leader.take_responses(id)
     });
     let faults = responses.unwrap().parts.into_iter().flat_map(|part| match part {
-        Response::Audit(audit) => audit.faults,
+        Response::Audit(audit) | Response::PlainAudit(audit) => audit.faults,
         other => panic!("{other:?}"),
     });
     let causes: BTreeSet<String> = faults.map(|fault| fault.cause).collect();

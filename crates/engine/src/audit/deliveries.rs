@@ -7,10 +7,10 @@
 
 use std::iter::zip;
 
-use hopcheck_model::{End, Key, KeyRange, Match, Prefix, Scope, Stage, Step, SwitchId};
-use hopcheck_tables::ActionId;
+use hopcheck_model::{End, Key, KeyRange, Match, Prefix, Scope, Step, SwitchId};
 
 use super::extents::own_ranges;
+use super::last_hops::{admits_by_port, ends_no_last_delivery, gets_every_header};
 use super::local::excused;
 use crate::Engine;
 use crate::area::{Area, Areas, areas, changed_switches, clip};
@@ -46,16 +46,7 @@ impl Engine {
 
     /// Whether it may let in by some port what it denies to its own packets.
     pub fn admits_by_port(&self, switch: SwitchId) -> bool {
-        let ways = &self.plane.view(Side::After).config(switch).arrivals.ways;
-        let filters = &self.plane.tables.switch(switch).filters;
-        let has = |is_bound: bool, is_a_deny: bool| {
-            filters.iter(Side::After).any(|(_, entry)| {
-                let list = filters.list(entry.list);
-                (list.stage, list.ports.is_some(), entry.action == ActionId::DENY)
-                    == (Stage::In, is_bound, is_a_deny)
-            })
-        };
-        ways.len() > 1 && ways[0].acl.is_some() && has(false, true) && has(true, false)
+        admits_by_port(self.plane.view(Side::After), switch)
     }
 
     /// The headers in a part of the scope that are delivered by way of a switch.
@@ -86,6 +77,9 @@ impl Engine {
         own: &mut FieldSets,
     ) -> Bounded<1> {
         self.ask(part, own, |walk| {
+            if gets_every_header(walk.walker, walk.class, switch) {
+                return [Set::NONE];
+            }
             let view = walk.class.plane.view(Side::After);
             let possible = walk.delivered(view, &states_of(view, &[switch]));
             let sure = walk.delivered_by(switch, &[Reach::Neighbours]);
@@ -281,7 +275,9 @@ impl<'a> Walk<'a> {
     fn ended(&mut self) -> [Set; 3] {
         let plane = self.class.plane;
         let views @ [before, after] = Side::BOTH.map(|side| plane.view(side));
-        if !views.iter().all(|it| it.network.has_vrf(self.class.dest.vrf)) {
+        if !views.iter().all(|it| it.network.has_vrf(self.class.dest.vrf))
+            || ends_no_last_delivery(self.walker, self.class)
+        {
             return [Set::NONE; 3];
         }
         // A path is the same up to its first changed switch, and few lie downstream of those.
@@ -306,6 +302,11 @@ impl<'a> Walk<'a> {
             bdd.grow_by(&mut ended, own);
             bdd.grow_by(&mut lost, spoiled);
         }
+        // A switch's own packets are a start, so what they deliver hasn't ended.
+        for (_, own) in zip(&states, &new).filter(|it| it.0.arrival.is_none()) {
+            ended = self.bdd().minus(ended, own.delivered);
+        }
+        let lost = self.bdd().and(lost, ended);
         // No packet need come to a state.
         let mut unproved = ended;
         for reach in [Reach::Own, Reach::Neighbours, Reach::All] {
@@ -320,19 +321,38 @@ impl<'a> Walk<'a> {
         let (denied, used) = (bdd.minus(ended, lost), bdd.whole_destinations(left));
         let mut harmless = bdd.and(denied, used);
         if !harmless.is_empty() {
-            let starts = starts(after);
-            let (fates, mut failing) = (self.fates(after, &starts), Set::NONE);
-            let (left, bdd) = (self.any_delivered(&fates), self.bdd());
-            for (State { switch, arrival }, fate) in zip(starts, fates) {
-                bdd.grow_by(&mut failing, fate.looping);
-                if arrival.is_some() || !after.network.switch(switch).transit {
-                    bdd.grow_by(&mut failing, fate.lost);
-                }
-            }
-            let (used, unlost) = (bdd.whole_destinations(left), bdd.minus(harmless, failing));
-            harmless = bdd.and(unlost, used);
+            harmless = self.lost_nowhere(after, harmless);
         }
         [lost, self.bdd().minus(denied, harmless), harmless]
+    }
+
+    /// Those of some headers that no start loses, and of whose destination something is delivered.
+    fn lost_nowhere(&mut self, view: View<'a>, headers: Set) -> Set {
+        let failing = |bdd: &mut Bdd, State { switch, arrival }: &State, fate: Fate| {
+            let is_an_entry = arrival.is_some() || !view.network.switch(*switch).transit;
+            bdd.or(fate.looping, if is_an_entry { fate.lost } else { Set::NONE })
+        };
+        // One dead rack loses them in every class, which spares a walk from all starts.
+        let known = starts_around(view, self.walker.last_loser.as_slice(), Reach::Own);
+        for (state, fate) in zip(&known, self.fates(view, &known)) {
+            let own = failing(self.bdd(), state, fate);
+            if self.bdd().minus(headers, own).is_empty() {
+                return Set::NONE;
+            }
+        }
+        let starts = starts(view);
+        let (fates, mut unlost) = (self.fates(view, &starts), headers);
+        for (state, &fate) in zip(&starts, &fates) {
+            let own = failing(self.bdd(), state, fate);
+            unlost = self.bdd().minus(unlost, own);
+            if unlost.is_empty() && self.bdd().minus(headers, own).is_empty() {
+                self.walker.last_loser = Some(state.switch);
+                return Set::NONE;
+            }
+        }
+        let left = self.any_delivered(&fates);
+        let used = self.bdd().whole_destinations(left);
+        self.bdd().and(unlost, used)
     }
 
     fn a_links_own(&mut self) -> Set {

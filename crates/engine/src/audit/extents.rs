@@ -131,7 +131,7 @@ fn with_exceptions(bdd: &mut Bdd, set: Set, prefix: Prefix) -> Option<Matches> {
 }
 
 /// A prefix, less the classes inside it.
-pub(super) fn own_ranges(plane: &Plane, dest: Dest) -> Vec<KeyRange> {
+pub(crate) fn own_ranges(plane: &Plane, dest: Dest) -> Vec<KeyRange> {
     outside(dest.range(), plane.classes_inside(dest).map(|id| plane.dest_of(id).range()))
 }
 

@@ -7,6 +7,7 @@ mod deliveries;
 mod excuses;
 mod extents;
 mod header;
+mod last_hops;
 mod local;
 mod search;
 mod sites;
@@ -27,6 +28,7 @@ use classes::Auditor;
 pub use deliveries::{Bounded, Piece};
 pub use excuses::Excuses;
 pub use extents::Extent;
+pub(crate) use extents::own_ranges;
 pub use sites::Site;
 pub use vicinity::Isolated;
 

@@ -74,6 +74,8 @@ pub(crate) struct Walker {
     pub graphs_given_up: u64,
     /// All that its jobs have charged to their budgets.
     pub work: u64,
+    /// A switch whose own starts lost all the headers that were last asked about. It is tried first.
+    pub last_loser: Option<hopcheck_model::SwitchId>,
     room: Room,
 }
 
@@ -130,6 +132,7 @@ impl Walker {
             hits: Hits::default(),
             graphs_given_up: 0,
             work: 0,
+            last_loser: None,
             room: Room::default(),
         }
     }

@@ -200,6 +200,8 @@ impl Nominations {
         // A safe step can only finish what others began.
         let touched =
             intersection(&claims.with_sources(&self.touched.scope(), now.network()), &indirect);
+        let plain = difference(&touched, &union(ended.values().chain([&relayed, &covered])));
+        let touched = difference(&touched, &self.fully_served(now, claims, &plain));
         let exposed = match self.steps.values().any(|it| it.is_suspect) {
             true => touched.clone(),
             false => intersection(
@@ -220,8 +222,6 @@ impl Nominations {
         }
 
         let mut watched = union([&failing, &blocked, &silent]);
-        let plain = difference(&watched, &union(ended.values().chain([&relayed, &covered])));
-        watched = difference(&watched, &self.fully_served(now, claims, &plain));
         self.steps.retain(|_, it| {
             it.is_suspect &= !is_empty(&watched);
             it.ended.retain(|id, _| {

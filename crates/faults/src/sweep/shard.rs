@@ -11,7 +11,7 @@ use super::claims::{Claims, ClaimsReader, Handling, diverts};
 use super::deliveries::{self, Answers, Nominations, Said};
 use super::expected::{self, Audited};
 use super::leaks::Leaks;
-use super::moves::{Moves, Survey, Switches};
+use super::moves::{Moves, RouteMove, Survey, Switches};
 use super::owed::{Demand, Ending, Owed, joined};
 use super::owing::{Account, Occasion};
 use super::ranges::{RangeMap, destinations, difference, intersection, outside, union};
@@ -33,6 +33,8 @@ struct Past {
     interrupted: RangeMap<()>,
     /// Where a filter has stopped diverting packets.
     undiverted: Vec<(Arc<Moment>, SwitchId, Match)>,
+    /// A step whose verdict is owed has sent on what its switch claimed. Only that tells a move from a loss.
+    has_an_owed_move: bool,
 }
 
 pub(super) async fn sweep(
@@ -42,6 +44,7 @@ pub(super) async fn sweep(
     let (from, own) = (sweep.debts.swept, Scope::from(source.assignment.range));
     let window = source.window(from, sweep.at, sweep.targets()).await?;
     let mut engine = source.engine(own.clone(), sweep.at, &Window::default()).await?;
+    engine.keep_more_sets();
     let network = &source.open(own.clone(), sweep.at).await?.network;
     let in_vrf = |(vrf, _)| destinations(&Match { vrf: Some(vrf), ..Match::ANY }, network);
     let scope = intersection(&own, &union(&Vec::from_iter(network.vrfs().map(in_vrf))));
@@ -139,6 +142,9 @@ pub(super) async fn sweep(
         too_complex: findings.too_complex.into_iter().collect(),
         has_gap: sweep.has_gap,
         is_unsure: is_unsure || is_in_doubt,
+        // Where the engine can't say, verdicts do.
+        needs_owed_verdicts: past.has_an_owed_move
+            || (is_unsure || is_in_doubt) && !sweep.verdicts.owed.is_empty(),
         grown: findings.grown,
         retired,
     })
@@ -206,6 +212,8 @@ impl Past {
             };
             past.account.handle_step(&occasion, &moves);
             past.account.handle_leaked(&occasion, &leaked);
+            past.has_an_owed_move |= sweep.verdicts.is_owed(position)
+                && moves.routes.iter().chain(&leaked).any(RouteMove::sends_a_claim_on);
             past.note_moves(&occasion.moment, &moves);
             let is_harmful = sweep.verdicts.is_harmful(position);
             past.nominations.note(&occasion, &moves, is_harmful);

@@ -18,7 +18,6 @@ use super::{history, past};
 use crate::process::{contained, in_background};
 use hopcheck_cluster::message::TraceOf;
 
-const INCOMPLETE: &str = r#"{"incomplete":true}"#;
 const NO_INTENTS: &str = "there are no intents here; to remove them all, set allow_empty";
 
 pub fn line(value: &impl Serialize) -> String {
@@ -60,32 +59,29 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
             declare(serving, attempt, (file, allow_empty), sender).await?
         }
         Inquiry::Trace { of, switch, port, header, most_paths } => {
-            let trace = |of| {
+            let serving = &*serving;
+            let trace = |traced| {
                 let (start, header) = ((switch.clone(), port.clone()), header.clone());
-                work(serving, move |ledger| {
-                    let traced = match of {
-                        TraceOf::Cut(at) => Traced::at(ledger, at),
-                        TraceOf::TurnedDown(number) => Traced::turned_down(ledger, number),
-                        TraceOf::LateFinding(at) => Traced::late_finding(ledger, at, None, &header),
-                        TraceOf::NthLateFinding(at, index) => {
-                            Traced::late_finding(ledger, at, Some(index), &header)
-                        }
-                    };
-                    past::trace(ledger, traced?, start, &header, most_paths)
-                })
+                work(serving, move |it| past::trace(it, traced, start, &header, most_paths))
             };
+            let own = header.clone();
+            let traced = move |ledger: &Ledger, of| match of {
+                TraceOf::Cut(at) => Traced::at(ledger, at),
+                TraceOf::TurnedDown(number) => Traced::turned_down(ledger, number),
+                TraceOf::LateFinding(at) => Traced::late_finding(ledger, at, None, &own),
+                TraceOf::NthLateFinding(at, index) => {
+                    Traced::late_finding(ledger, at, Some(index), &own)
+                }
+            };
+            let (trace, header) = (&trace, &header);
+            let now = |at| async move { trace(Traced::latest(serving, at, header).await?).await };
             vec![line(&match of {
-                Some(of) => trace(of).await?,
-                None => serving.trace_now(|at| trace(TraceOf::Cut(at))).await?,
+                Some(of) => trace(work(serving, move |it| traced(it, of)).await?).await?,
+                None => serving.trace_now(now).await?,
             })]
         }
         Inquiry::Diff { from, to, proposed, within } => {
-            let cuts = (from.or(to).unwrap_or(latest), to.unwrap_or(latest));
-            let (mut lines, is_complete, switches) =
-                work_long(serving, move |it| past::diff(it, cuts, &proposed, &within)).await?;
-            lines.extend((!is_complete).then(|| INCOMPLETE.to_owned()));
-            lines.extend(unmodelled(switches));
-            lines
+            super::diffs::serve(serving, (from, to), proposed, within).await?
         }
         Inquiry::History(search) => history::serve(serving, search, latest).await?,
         Inquiry::Locate { unix_us } => {
@@ -139,7 +135,7 @@ async fn trust(
 }
 
 /// The same for what may take many seconds. It has turns of its own, and gets only idle cores.
-async fn work_long<T: Send + 'static>(
+pub async fn work_long<T: Send + 'static>(
     serving: &Serving<'_>,
     work: impl FnOnce(&Ledger) -> Result<T, Stop> + Send + 'static,
 ) -> Result<T, Stop> {
