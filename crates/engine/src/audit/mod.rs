@@ -8,6 +8,7 @@ mod deniers;
 mod excuses;
 mod extents;
 mod header;
+mod last_hops;
 mod local;
 mod search;
 mod sites;
@@ -29,6 +30,7 @@ pub use deliveries::{Bounded, Piece};
 pub(crate) use deniers::deniers;
 pub use excuses::Excuses;
 pub use extents::Extent;
+pub(crate) use extents::own_ranges;
 pub use sites::Site;
 pub use vicinity::Isolated;
 

@@ -110,6 +110,14 @@ impl<'a> Survey<'a> {
         Self { analysis, elements, entries, dominated, reached, deliverers, doubt }
     }
 
+    /// A few of the switches that have entries, spread over the network.
+    pub fn some_sources(&self) -> Vec<SwitchId> {
+        let spread = [1, 3, 5].map(|sixths| self.entries.get(self.entries.len() * sixths / 6));
+        let mut switches = Vec::from_iter(spread.into_iter().flatten().map(|it| it.state.switch));
+        switches.dedup();
+        switches
+    }
+
     pub fn deliverers(&self) -> Vec<SwitchId> {
         self.deliverers.keys().copied().collect()
     }

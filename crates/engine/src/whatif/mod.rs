@@ -25,7 +25,9 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hopcheck_model::{Casualty, Consequence, Failures, Network, Radius, Survival, SwitchId};
+use hopcheck_model::{
+    Casualty, Consequence, Failures, Header, Network, Radius, Survival, SwitchId,
+};
 use serde::{Deserialize, Serialize};
 
 use self::alike::Group;
@@ -92,6 +94,7 @@ struct Part<'a> {
 
 struct Screened {
     found: Vec<Exposure>,
+    some_sources: Vec<SwitchId>,
     deliverers: Vec<SwitchId>,
     /// The classes that need a screening of their own, each with its [`Part::sources`].
     others: Vec<(LayerId, Vec<SwitchId>)>,
@@ -129,9 +132,15 @@ impl WhatIf {
         else {
             return harms.give_up_on_all(&engine.plane, classes[0]);
         };
-        let Screened { found, deliverers, others } = screened;
+        let Screened { mut found, some_sources, deliverers, others } = screened;
         let known = BTreeSet::from_iter(found.iter().map(|it| (it.failure, it.grade)));
         found.iter().for_each(|it| harms.count(it, *counted));
+        // Their paths take in most of those near the destination, at a small part of the cost.
+        if harms.keep_graver(&mut found)
+            && let Some(header) = found[0].header
+        {
+            self.walk_one(engine, &header, Part { classes, sources: &some_sources, heeded }, harms);
+        }
         self.bear_out(found, Part { classes, sources: &[], heeded }, engine, harms);
         for (class, sources) in others {
             let part = Part { classes: &[class], sources: &sources, heeded };
@@ -173,7 +182,12 @@ impl WhatIf {
                     others.push((id, affected.unwrap_or_default()));
                 }
             }
-            Screened { found, deliverers: survey.deliverers(), others }
+            Screened {
+                found,
+                some_sources: survey.some_sources(),
+                deliverers: survey.deliverers(),
+                others,
+            }
         })
     }
 
@@ -208,9 +222,7 @@ impl WhatIf {
                 open.iter().filter_map(|it| it.header).find(|it| !tried.contains(it))
         {
             tried.push(header);
-            engine.between_steps(|plane, walker| {
-                self.walk(walker, &Class::new(plane, part.classes[0]).only(&header), part, harms)
-            });
+            self.walk_one(engine, &header, part, harms);
         }
         for &id in part.classes {
             if !harms.keep_graver(&mut open) {
@@ -224,6 +236,12 @@ impl WhatIf {
                 open.drain(..).for_each(|it| harms.give_up_on(&it, &dest));
             }
         }
+    }
+
+    fn walk_one(&self, engine: &mut Engine, header: &Header, part: Part, harms: &mut Harms) {
+        engine.between_steps(|plane, walker| {
+            self.walk(walker, &Class::new(plane, part.classes[0]).only(header), part, harms)
+        });
     }
 
     /// Notes what it finds. False if it is too complex.

@@ -235,7 +235,9 @@ pub(super) async fn what_if(
             "drain" => request.drain.push(value),
             "limit" => limit = value.parse().map_err(|it| bad(format!("limit: {it}")))?,
             _ => {
-                return Err(bad(format!("unknown field `{name}`; give `each`, `drain` or `limit`")));
+                return Err(bad(format!(
+                    "unknown field `{name}`; give `each`, `drain` or `limit`"
+                )));
             }
         }
     }
