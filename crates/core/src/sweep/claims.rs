@@ -74,7 +74,7 @@ pub(super) enum Claim {
     Relays(Side, PortMask),
     /// It sends to this port on these sides.
     Has(Sided<bool>, PortId),
-    /// Likewise, or else it sends over no link, and is as it was.
+    /// Likewise, or else it sends over no link after the step.
     HasOrEnds(Sided<bool>, Option<PortId>),
     /// It lost every packet before the step.
     LostAll,
@@ -100,10 +100,7 @@ impl Claim {
             Self::Relays(side, ref most) => !live(side).is_empty() && live(side).is_within(most),
             Self::Has(sides, port) => has(sides, port),
             Self::HasOrEnds(sides, port) => {
-                port.is_some_and(|it| has(sides, it))
-                    || !live(After).meets(links)
-                        && (!switch.is_touched
-                            || actions.before == actions.after && live(Before) == live(After))
+                port.is_some_and(|it| has(sides, it)) || !live(After).meets(links)
             }
             Self::LostAll => {
                 let does = switch.actions.get(actions.before).does;

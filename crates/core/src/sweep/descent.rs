@@ -258,6 +258,7 @@ impl<const W: usize> Run<'_, '_, '_, W> {
         *work += claims.len().iter().sum::<usize>() / 2;
         let mut found = Vec::new();
         let look = |id: LayerId, found: &mut Vec<LayerId>, work: &mut usize| {
+            // It has no change. One with longer prefixes is better left to `passes_over`, which spares those too.
             let is_hidden = layers[id].inner == 0
                 && sole.is_some_and(|it| tables.route(Side::After, id, it).is_some())
                 && tables.delta.routes_of(id).is_empty();

@@ -8,7 +8,8 @@
 //! - **Floors by kind.** Only a kind's own sites cause it, and only those of loops lead uphill. So a state
 //!   that is no higher than those reaches none, however many other sites there are.
 //! - **One clean path.** All of a state's paths that meet no uneven site end alike, or in a fault. So one
-//!   that ends in no fault shows what they deliver and deny.
+//!   that ends in no fault shows what they deliver and deny. It may end or stop above another changed switch:
+//!   that reaches no site, so its own argument rests only on lower states, and shows that it had its outcome.
 //! - **Detours.** A link leads, at once or by one more switch, to states that the other side leads to, past
 //!   the same ACLs. That needs no proof. It says nothing of loops, since a new link on a cycle is a finding.
 //!   A switch that lost every packet needs none for links to switches that start all packets themselves.
@@ -78,8 +79,6 @@ pub(super) struct Local<'a, 's> {
     chain: Chain,
     /// The stamp of the class's sites, once they have been read.
     class: Option<u32>,
-    /// The switches whose route has changed.
-    changed: SmallVec<[SwitchId; 2]>,
     pub work: usize,
 }
 
@@ -88,8 +87,6 @@ pub(super) struct Local<'a, 's> {
 struct Path {
     /// It must be there on these.
     sides: Sided<bool>,
-    /// Whether it must pass no link that the step has added, even beneath the floor.
-    is_old: bool,
     floor: Option<u32>,
     walk: u32,
 }
@@ -111,8 +108,8 @@ impl<'a, 's> Local<'a, 's> {
             (store.stamp, store.stamps) = (0, Vec::new());
         }
         store.stamps.resize(store.stamps.len().max(tables.switch_ids().len()), Stamps::default());
-        let (chain, changed) = (tables.layers.chain(layer), SmallVec::new());
-        Self { sweep, tables, proved, bounds, store, chain, class: None, changed, work: 0 }
+        let chain = tables.layers.chain(layer);
+        Self { sweep, tables, proved, bounds, store, chain, class: None, work: 0 }
     }
 
     /// Returns the kinds that it can't clear in a prefix of the class, and adds the claims of the others.
@@ -137,7 +134,6 @@ impl<'a, 's> Local<'a, 's> {
                 own.claim(id, Claim::Changes(change.clone()));
                 changes.extend((!change.is_within(&Change::default())).then_some((id, change)));
             }
-            own.changed.extend(changes.iter().map(|it| it.0));
             changes.iter().for_each(|(id, change)| left |= own.clear(*id, change, kinds - left));
             let Store { claims, steered, .. } = &mut *own.store;
             left != kinds && claims.admit_filters(tables, cube, (steered, &mut own.work))
@@ -458,19 +454,12 @@ impl Local<'_, '_> {
 
     /// Whether a path that is there on some sides leads from a switch past all uneven sites, and to no fault.
     fn has_a_clean_path(&mut self, id: SwitchId, sides: Sided<bool>) -> bool {
-        // A longer prefix may have fewer changed switches, but no more.
-        let others =
-            SmallVec::<[_; 2]>::from_iter(self.changed.iter().copied().filter(|&it| it != id));
-        let is_old = sides.before && sides.after && !others.is_empty();
-        let heights = others.iter().filter(|_| is_old).map(|&it| self.height(it));
-        let floor = heights.min().unwrap_or(Some(u32::MAX)).min(self.floor(Kinds::all()));
-        let (path, known) =
-            (Path { sides, is_old, floor, walk: self.new_stamp() }, self.store.claims.stops.len());
+        let path = Path { sides, floor: self.floor(Kinds::all()), walk: self.new_stamp() };
+        let known = self.store.claims.stops.len();
         self.is_new_to(path.walk, id);
         let is_found = self.goes_on(id, path, 0);
         if is_found && self.store.claims.stops.len() > known {
             self.claim_the_floor(Kinds::all());
-            self.store.claims.lasting.extend(others.into_iter().filter(|_| is_old));
         }
         is_found
     }
@@ -489,11 +478,10 @@ impl Local<'_, '_> {
         let link = links.iter().filter(|_| depth < DEEPEST).find(|&link| {
             let peer = self.peer(id, link).0;
             let site = self.site_at(peer);
-            let may_stop = site.is_none() && !(path.is_old && self.changed.contains(&peer));
             !site.is_some_and(|it| it.contains(Kinds::INCONSISTENT))
                 && Claim::Has(sides, link).admits(tables, id, actions)
                 && self.is_new_to(path.walk, peer)
-                && (may_stop && self.stops_at(peer, path.floor)
+                && (site.is_none() && self.stops_at(peer, path.floor)
                     || self.goes_on(peer, path, depth + 1))
         });
         let claim =
