@@ -13,7 +13,7 @@ use hopcheck_tables::{ActionId, Dest, LayerId, Side, Tables, User};
 
 use super::claims::{Claim, Claims};
 use super::local::Local;
-use super::values::empty;
+use super::values::{Lanes, empty};
 use super::{GaveUp, Run, Stop};
 use crate::Kinds;
 
@@ -43,11 +43,17 @@ pub(super) struct Listing {
 pub(super) struct Payoff {
     credit: usize,
     pub work_per_lane: usize,
+    /// About what a block of one large layer has lately taken.
+    pub work_per_block: Option<usize>,
 }
 
 impl Default for Payoff {
     fn default() -> Self {
-        Self { credit: FIRST_TRIES * WORK_PER_LANE, work_per_lane: WORK_PER_LANE }
+        Self {
+            credit: FIRST_TRIES * WORK_PER_LANE,
+            work_per_lane: WORK_PER_LANE,
+            work_per_block: None,
+        }
     }
 }
 
@@ -141,6 +147,7 @@ impl<const W: usize> Run<'_, '_, '_, W> {
         self.block.store.layers.clear();
         self.local.steered.clear();
         self.descend(layers.over(dest), dest, self.sweep.inner)?;
+        self.take_the_waiting()?;
         while !self.local.steered.is_empty() {
             let mut steered = std::mem::take(&mut self.local.steered);
             steered.retain(|it| self.sweep.span.intersection(&it.range()).is_some());
@@ -153,6 +160,7 @@ impl<const W: usize> Run<'_, '_, '_, W> {
                     self.begin_with(class)?;
                 }
                 self.take_all_inside(own)?;
+                self.take_the_waiting()?;
                 self.judge()?;
             }
         }
@@ -167,6 +175,10 @@ impl<const W: usize> Run<'_, '_, '_, W> {
         }
         let left = self.argue(id, dest)?;
         if !left.is_empty() {
+            if self.shares_a_block(&layers[id]) {
+                self.waiting.push(id);
+                return Ok(());
+            }
             self.begin_with(id)?;
             // By itself it reads less, so fewer break its claims.
             if inner < self.sweep.settings.fewest_listed || !self.judge_alone(left)? {
@@ -191,11 +203,51 @@ impl<const W: usize> Run<'_, '_, '_, W> {
 
     /// Judges the one lane for some kinds. If longer prefixes can share what cleared it, it adds the claims.
     fn judge_alone(&mut self, kinds: Kinds) -> Result<bool, Stop> {
-        let is_shared = self.judge_for(kinds)?;
+        let known = self.block.gates.work;
+        let is_shared = self.judge_and_claim(kinds)?.has(0);
+        let work = self.block.gates.work - known;
+        self.payoff.work_per_block = Some((self.payoff.work_per_block.unwrap_or(work) + work) / 2);
+        Ok(is_shared)
+    }
+
+    fn judge_and_claim(&mut self, kinds: Kinds) -> Result<Lanes<W>, Stop> {
+        let shared = self.judge_for(kinds)?;
         let claims = &mut self.local.claims;
         claims.of_rules.extend(self.block.store.reads.iter().map(|&it| (it, Claim::Walked)));
         self.block.floor.add_claims(claims);
-        Ok(is_shared)
+        Ok(shared)
+    }
+
+    /// Judges the large layers that have waited for each other, and then what differs inside them.
+    fn take_the_waiting(&mut self) -> Result<(), Stop> {
+        let (layers, most) = (&self.sweep.tables.layers, self.most_lanes());
+        while !self.waiting.is_empty() {
+            let mut waiting = std::mem::take(&mut self.waiting);
+            waiting.sort_by_key(|&it| layers[it].parent);
+            let siblings = waiting.chunk_by(|&a, &b| layers[a].parent == layers[b].parent);
+            for own in siblings.flat_map(|it| it.chunks(most)) {
+                self.begin(layers[own[0]].parent.expect("it lies inside the suspect"))?;
+                for &id in own {
+                    self.around.clear();
+                    self.add(id);
+                }
+                self.local.claims.clear();
+                let shared = self.judge_and_claim(Kinds::all())?;
+                self.index_claims();
+                // Taking one replaces the claims.
+                let exceptions = Vec::from_iter(own.iter().enumerate().map(|(lane, &id)| {
+                    let (dest, inner) = (layers[id].dest, layers[id].inner as usize);
+                    (shared.has(lane) && inner > 0).then(|| self.exceptions(dest, inner))
+                }));
+                for (&id, exceptions) in own.iter().zip(exceptions) {
+                    match exceptions {
+                        Some(all) => self.take_each(all)?,
+                        None => self.take_all_inside(layers[id].dest)?,
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     fn take_all_inside(&mut self, dest: Dest) -> Result<(), Stop> {
@@ -207,8 +259,19 @@ impl<const W: usize> Run<'_, '_, '_, W> {
         if inner == 0 || self.local.claims.is_siteless {
             return Ok(());
         }
+        self.index_claims();
+        let exceptions = self.exceptions(dest, inner);
+        self.take_each(exceptions)
+    }
+
+    fn index_claims(&mut self) {
+        self.local.claims.index(self.sweep.tables);
+        self.block.gates.work += self.local.claims.len().iter().sum::<usize>() / 2;
+    }
+
+    fn take_each(&mut self, exceptions: Vec<LayerId>) -> Result<(), Stop> {
         let layers = &self.sweep.tables.layers;
-        for id in self.exceptions(dest, inner) {
+        for id in exceptions {
             if self.take(id)? && layers[id].inner > 0 {
                 self.take_all_inside(layers[id].dest)?;
             }
@@ -252,10 +315,8 @@ impl<const W: usize> Run<'_, '_, '_, W> {
     fn exceptions(&mut self, dest: Dest, inner: usize) -> Vec<LayerId> {
         let (tables, layers, span) =
             (self.sweep.tables, &self.sweep.tables.layers, self.sweep.span);
-        self.local.claims.index(tables);
         let (claims, work, sole) =
             (&self.local.claims, &mut self.block.gates.work, sole_switch(tables));
-        *work += claims.len().iter().sum::<usize>() / 2;
         let mut found = Vec::new();
         let look = |id: LayerId, found: &mut Vec<LayerId>, work: &mut usize| {
             // It has no change. One with longer prefixes is better left to `passes_over`, which spares those too.

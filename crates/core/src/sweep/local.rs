@@ -12,6 +12,8 @@
 //!   that reaches no site, so its own argument rests only on lower states, and shows that it had its outcome.
 //! - **Detours.** A link leads, at once or by one more switch, to states that the other side leads to, past
 //!   the same ACLs. That needs no proof. It says nothing of loops, since a new link on a cycle is a finding.
+//!   At a switch with no entries, the detour may instead begin one hop earlier: each neighbour that sends to it
+//!   also sends to one that has the link's far end. That is so while the spines of a plane change in turn.
 //!   A switch that lost every packet needs none for links to switches that start all packets themselves.
 //!
 //! The step edits no filter, its switches make U-turns, and no rewrite or leak bears on the suspect. Each
@@ -99,6 +101,16 @@ pub(super) fn may_argue(tables: &Tables, suspect: &Suspect) -> bool {
         && tables.delta.switches.iter().all(|&it| tables.switch(it).wiring(After).u_turns)
 }
 
+fn opposite(side: Side) -> Side {
+    if side == After { Before } else { After }
+}
+
+/// Whether two of a switch's ports have the same `out` ACL.
+fn leave_alike(tables: &Tables, id: SwitchId, [own, link]: [PortId; 2]) -> bool {
+    let mut lists = tables.switch(id).filters.lists(Stage::Out);
+    lists.all(|it| it.binds(Some(own)) == it.binds(Some(link)))
+}
+
 impl<'a, 's> Local<'a, 's> {
     /// Only for a sweep that has a proof, and [may argue](may_argue).
     pub fn new(sweep: Sweep<'a>, store: &'s mut Store, layer: LayerId) -> Self {
@@ -181,11 +193,17 @@ impl<'a, 's> Local<'a, 's> {
         detour: Option<(Side, &PortMask, bool)>,
         by_sites: impl FnOnce(&mut Self) -> bool,
     ) -> bool {
-        let by_detours = |own: &mut Self| detour.is_some_and(|it| own.has_detours(id, it));
-        match detour.is_some_and(|it| it.1.len() <= FEW_LINKS) {
-            true => self.tries(by_detours) || self.tries(by_sites),
-            false => self.tries(by_sites) || self.tries(by_detours),
-        }
+        let Some(detour @ (_, links, _)) = detour else { return self.tries(by_sites) };
+        let ahead = |own: &mut Self| own.tries(|it| it.has_detours(id, detour));
+        let around = |own: &mut Self| own.tries(|it| it.has_detours_around(id, detour));
+        let is_near = links.len() <= FEW_LINKS;
+        // Many sites take long to read, and seldom leave a floor.
+        let is_crowded = self.bounds.sites.len() > self.tables.switch(id).wiring(After).links.len();
+        is_near && ahead(self)
+            || is_crowded && around(self)
+            || self.tries(by_sites)
+            || !is_near && ahead(self)
+            || !is_crowded && around(self)
     }
 
     /// An argument that fails leaves no claims.
@@ -249,14 +267,12 @@ impl Local<'_, '_> {
         if links.is_empty() {
             return true;
         }
-        let (filters, other) =
-            (&self.tables.switch(id).filters, if side == After { Before } else { After });
+        let other = opposite(side);
         let spare = self.live_links(other, id);
         links.iter().all(|link| {
-            let leaves_alike = |&own: &PortId| {
-                filters.lists(Stage::Out).all(|it| it.binds(Some(own)) == it.binds(Some(link)))
-            };
-            let (fit, end) = (spare.iter().filter(leaves_alike), self.peer(id, link));
+            let tables = self.tables;
+            let fit = spare.iter().filter(|&it| leave_alike(tables, id, [it, link]));
+            let end = self.peer(id, link);
             self.work += 1 + spare.len() / 4;
             let twin = fit.clone().find(|&it| self.arrive_alike(self.peer(id, it), end));
             let port = twin.or_else(|| {
@@ -271,6 +287,45 @@ impl Local<'_, '_> {
             });
             let sides = Sided::from_fn(|it| it == other);
             port.is_some_and(|it| self.require(id, Claim::Has(sides, it)))
+        })
+    }
+
+    /// Whether a switch has no entries, and every neighbour that sends to it has a way round it on the other
+    /// side, to all that some of its links lead to.
+    fn has_detours_around(
+        &mut self,
+        id: SwitchId,
+        (side, links, is_fenced): (Side, &PortMask, bool),
+    ) -> bool {
+        let (tables, other) = (self.tables, opposite(side));
+        let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(After));
+        // No way round has the denials of a new link's own ACL.
+        let may_deny = side == After && switch.filters.count(Stage::Out, Shelf::Deny) > 0;
+        if links.is_empty() || wiring.has_entries() || may_deny {
+            return links.is_empty();
+        }
+        let (tried, mut fitting) = (self.new_stamp(), SmallVec::<[SwitchId; 8]>::new());
+        wiring.links.iter().map(|it| wiring.peer(it)).all(|(peer, port)| {
+            let actions = self.actions(peer);
+            if Claim::Beside(port, None).admits(tables, peer, actions) {
+                self.claim(peer, Claim::Beside(port, None));
+                return true;
+            }
+            let own = tables.switch(peer).wiring(After);
+            let spare = tables.live_ports(other, peer, actions[other]).and(&own.links);
+            let way =
+                spare.iter().filter(|&it| leave_alike(tables, peer, [it, port])).find(|&it| {
+                    let by = own.peer(it).0;
+                    self.work += 1;
+                    let is_new = !fitting.contains(&by)
+                        && self.is_new_to(tried, by)
+                        && self.is_open(by, is_fenced)
+                        && self.tries(|own| own.leads_alike((other, by), (id, links)));
+                    fitting.extend(is_new.then_some(by));
+                    fitting.contains(&by)
+                });
+            own.u_turns
+                && way.is_some_and(|it| self.require(peer, Claim::Beside(port, Some((other, it)))))
         })
     }
 

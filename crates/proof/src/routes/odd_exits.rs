@@ -17,6 +17,11 @@ use crate::Limits;
 pub(super) struct OddExits(SharedSet<(LayerId, SwitchId)>);
 
 impl OddExits {
+    /// Those of a layer's ends that it has.
+    pub fn among(&self, layer: LayerId, ends: impl Iterator<Item = SwitchId>) -> Vec<SwitchId> {
+        ends.take_while(|_| !self.0.is_empty()).filter(|&it| self.has(layer, it)).collect()
+    }
+
     pub fn has(&self, layer: LayerId, switch: SwitchId) -> bool {
         !self.0.is_empty() && self.0.contains(&(layer, switch))
     }
