@@ -43,7 +43,7 @@ pub(super) struct Listing {
 pub(super) struct Payoff {
     credit: usize,
     pub work_per_lane: usize,
-    /// About what a block of one large layer has lately taken.
+    /// About what a block of a few lanes has lately taken.
     pub work_per_block: Option<usize>,
 }
 
@@ -181,7 +181,7 @@ impl<const W: usize> Run<'_, '_, '_, W> {
             }
             self.begin_with(id)?;
             // By itself it reads less, so fewer break its claims.
-            if inner < self.sweep.settings.fewest_listed || !self.judge_alone(left)? {
+            if inner < self.sweep.settings.fewest_listed || !self.judge_and_claim(left)?.has(0) {
                 return if inner > 0 { self.take_all_inside(dest) } else { Ok(()) };
             }
         }
@@ -201,15 +201,7 @@ impl<const W: usize> Run<'_, '_, '_, W> {
         self.block.check_work().map(|()| left)
     }
 
-    /// Judges the one lane for some kinds. If longer prefixes can share what cleared it, it adds the claims.
-    fn judge_alone(&mut self, kinds: Kinds) -> Result<bool, Stop> {
-        let known = self.block.gates.work;
-        let is_shared = self.judge_and_claim(kinds)?.has(0);
-        let work = self.block.gates.work - known;
-        self.payoff.work_per_block = Some((self.payoff.work_per_block.unwrap_or(work) + work) / 2);
-        Ok(is_shared)
-    }
-
+    /// Judges the lanes for some kinds, and adds the claims. Returns those whose longer prefixes can share them.
     fn judge_and_claim(&mut self, kinds: Kinds) -> Result<Lanes<W>, Stop> {
         let shared = self.judge_for(kinds)?;
         let claims = &mut self.local.claims;

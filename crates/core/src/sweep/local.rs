@@ -15,6 +15,8 @@
 //!   At a switch with no entries, the detour may instead begin one hop earlier: each neighbour that sends to it
 //!   also sends to one that has the link's far end. That is so while the spines of a plane change in turn.
 //!   A switch that lost every packet needs none for links to switches that start all packets themselves.
+//! - **No way in.** If no neighbour sends to a switch, only its own entries meet its change. With none it loses
+//!   no entry's packet. And an entry that reaches no uneven site has no inconsistency, whatever else it reaches.
 //!
 //! The step edits no filter, its switches make U-turns, and no rewrite or leak bears on the suspect. Each
 //! argument reads routes, and leaves [claims](super::claims), which the filters that forward must pass too.
@@ -40,7 +42,7 @@ const WIDEST_DETOUR: usize = 32;
 /// For so many links, detours are tried before the sites are read.
 const FEW_LINKS: usize = 4;
 /// So many sites are read before anything else, since a class may hide all those of a kind.
-const FEW_SITES: usize = 32;
+pub(super) const FEW_SITES: usize = 32;
 
 const FAULTS: Kinds = Kinds::LOOP.union(Kinds::BLACK_HOLE);
 
@@ -156,6 +158,7 @@ impl<'a, 's> Local<'a, 's> {
     /// Returns the kinds that one switch's change may have.
     fn clear(&mut self, id: SwitchId, change: &Change, kinds: Kinds) -> Kinds {
         let (Change { gained, lost, .. }, mut left) = (change, Kinds::empty());
+        let has_entries = self.tables.switch(id).wiring(After).has_entries();
         if kinds.contains(Kinds::LOOP) && !self.tries(|it| it.misses(id, gained, Kinds::LOOP)) {
             left |= Kinds::LOOP;
         }
@@ -169,7 +172,8 @@ impl<'a, 's> Local<'a, 's> {
             let is_fenced = fence.iter().any(|it| it.overlaps(&suspect.cube));
             let detour = (!change.gains_a_loss).then_some((After, gained, is_fenced));
             let is_old = !change.gains_a_loss && self.tries(|it| it.only_joins_others(id, gained))
-                || self.either(id, detour, by_sites);
+                || self.either(id, detour, by_sites)
+                || !has_entries && self.tries(|it| it.is_avoided(id));
             left |= Kinds::BLACK_HOLE.when(!is_old);
         }
         if !((kinds & FAULTS) - left).is_empty() {
@@ -180,7 +184,7 @@ impl<'a, 's> Local<'a, 's> {
         }
         if kinds.contains(Kinds::INCONSISTENT) {
             let detour = (!change.gains_an_end).then_some((After, gained, false));
-            let is_old = self.either(id, detour, |it| it.had_its_outcome(id, gained));
+            let is_old = self.either(id, detour, |it| it.gains_no_inconsistency(id, gained));
             left |= Kinds::INCONSISTENT.when(!is_old);
         }
         left
@@ -290,8 +294,9 @@ impl Local<'_, '_> {
         })
     }
 
-    /// Whether a switch has no entries, and every neighbour that sends to it has a way round it on the other
-    /// side, to all that some of its links lead to.
+    /// Whether a switch has no entries, and on the other side every neighbour that sends to it has a way round
+    /// it, to all that some of its links lead to. The path so far is the other side's, so only that side's
+    /// senders count. A packet that may not turn back to the way round came from there, and could have gone on.
     fn has_detours_around(
         &mut self,
         id: SwitchId,
@@ -301,18 +306,15 @@ impl Local<'_, '_> {
         let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(After));
         // No way round has the denials of a new link's own ACL.
         let may_deny = side == After && switch.filters.count(Stage::Out, Shelf::Deny) > 0;
-        if links.is_empty() || wiring.has_entries() || may_deny {
-            return links.is_empty();
+        if wiring.has_entries() || may_deny {
+            return false;
         }
         let (tried, mut fitting) = (self.new_stamp(), SmallVec::<[SwitchId; 8]>::new());
         wiring.links.iter().map(|it| wiring.peer(it)).all(|(peer, port)| {
-            let actions = self.actions(peer);
-            if Claim::Beside(port, None).admits(tables, peer, actions) {
-                self.claim(peer, Claim::Beside(port, None));
+            if self.tries(|it| it.require(peer, Claim::Beside(other, port, None))) {
                 return true;
             }
-            let own = tables.switch(peer).wiring(After);
-            let spare = tables.live_ports(other, peer, actions[other]).and(&own.links);
+            let (own, spare) = (tables.switch(peer).wiring(After), self.live_links(other, peer));
             let way =
                 spare.iter().filter(|&it| leave_alike(tables, peer, [it, port])).find(|&it| {
                     let by = own.peer(it).0;
@@ -324,9 +326,15 @@ impl Local<'_, '_> {
                     fitting.extend(is_new.then_some(by));
                     fitting.contains(&by)
                 });
-            own.u_turns
-                && way.is_some_and(|it| self.require(peer, Claim::Beside(port, Some((other, it)))))
+            way.is_some_and(|it| self.require(peer, Claim::Beside(other, port, Some(it))))
         })
+    }
+
+    /// Whether no neighbour sends to a switch after the step.
+    fn is_avoided(&mut self, id: SwitchId) -> bool {
+        let wiring = self.tables.switch(id).wiring(After);
+        let mut ends = wiring.links.iter().map(|it| wiring.peer(it));
+        ends.all(|(peer, port)| self.require(peer, Claim::Beside(After, port, None)))
     }
 
     /// Whether a switch lost every packet before, and some links lead only to switches that start every packet
@@ -483,13 +491,27 @@ impl Local<'_, '_> {
 
 /// One clean path.
 impl Local<'_, '_> {
-    /// Whether a switch gains no delivery and no denial, by some links or by itself.
+    fn gains_no_inconsistency(&mut self, id: SwitchId, gained: &PortMask) -> bool {
+        let is_alone = |own: &mut Self| {
+            let links = own.live_links(After, id);
+            own.is_avoided(id)
+                && own.require(id, Claim::Within(links.clone()))
+                && own.misses(id, &links, Kinds::INCONSISTENT)
+        };
+        if !self.is_even(id) {
+            return false;
+        }
+        // A clean path must pass beneath those too, so each longer prefix that lowers one needs its own.
+        let has_losses =
+            self.store.sites.iter().any(|it| it.is_lasting && it.kinds == Kinds::BLACK_HOLE);
+        has_losses && self.tries(is_alone) || self.had_its_outcome(id, gained)
+    }
+
+    /// Whether an even switch gains no delivery and no denial, by some links or by itself.
     fn had_its_outcome(&mut self, id: SwitchId, gained: &PortMask) -> bool {
         // Unless the step is steady, the proof speaks only of what is there after it.
         let sides = Sided { before: true, after: !self.bounds.is_steady };
-        self.is_even(id)
-            && self.misses(id, gained, Kinds::INCONSISTENT)
-            && self.has_a_clean_path(id, sides)
+        self.misses(id, gained, Kinds::INCONSISTENT) && self.has_a_clean_path(id, sides)
     }
 
     /// Whether a switch still delivers all that it did by some links.
