@@ -73,12 +73,12 @@ impl Listing {
         (self.has_the_edits, self.scanned) = (false, 0);
     }
 
-    /// Adds all inside a prefix that may break the claims, unless that takes more than so many rules.
+    /// Adds all inside a prefix that may break the claims, unless that takes more than so many rules or actions.
     fn extend(
         &mut self,
         tables: &Tables,
         claims: &Claims,
-        (dest, most): (Dest, usize),
+        (dest, most, mut most_actions): (Dest, usize, usize),
         work: &mut usize,
     ) -> bool {
         let edits = if self.has_the_edits { &[] } else { &tables.delta.routes[..] };
@@ -90,6 +90,9 @@ impl Listing {
                 let all = own.chain([ActionId::PLACEHOLDER]);
                 all.filter(|&it| actions.get(it).user_bound() > 0).collect()
             });
+            // Those that pass are tested again for each class, so no later listing repays that.
+            let Some(left) = most_actions.checked_sub(unlisted.len()) else { return false };
+            most_actions = left;
             *work += 1 + unlisted.len() / 2;
             for &action in unlisted.iter().filter(|&&it| !claims.admit_all(tables, id, it)) {
                 failing.push((id, action));
@@ -162,6 +165,23 @@ impl<const W: usize> Run<'_, '_, '_, W> {
                 self.take_all_inside(own)?;
                 self.take_the_waiting()?;
                 self.judge()?;
+            }
+        }
+        self.judge()
+    }
+
+    /// Gives each of some classes a lane. They are in address order, and overlap the suspect.
+    pub(super) fn only(&mut self, classes: &[LayerId], work_per_block: usize) -> Result<(), Stop> {
+        let layers = &self.sweep.tables.layers;
+        self.block.store.layers.clear();
+        self.payoff.work_per_block = Some(work_per_block);
+        for &id in classes {
+            if layers.outward(id).any(|it| layers[it].notes.has_rewrites) {
+                return Err(GaveUp("rewrite").into());
+            }
+            match layers[id].parent.filter(|_| layers[id].dest.prefix.length() > self.length) {
+                Some(parent) => self.make_room(parent, 1).map(|()| self.add(id))?,
+                None => self.begin_with(id)?,
             }
         }
         self.judge()
@@ -333,8 +353,9 @@ impl<const W: usize> Run<'_, '_, '_, W> {
         if scan(fewest - 1, &mut found, work).is_ok() {
             return found;
         }
-        let most = (inner + self.listing.scanned) * LISTED_PER_CLASS * 16 / fewest;
-        if self.listing.extend(tables, claims, (self.sweep.dest(), most), work) {
+        let [most, most_actions] =
+            [inner + self.listing.scanned, inner].map(|it| it * LISTED_PER_CLASS * 16 / fewest);
+        if self.listing.extend(tables, claims, (self.sweep.dest(), most, most_actions), work) {
             self.counts.listings += 1;
             found.clear();
             self.listing.visit_inside(dest, |own, id| {

@@ -11,7 +11,8 @@
 //!   that ends in no fault shows what they deliver and deny. It may end or stop above another changed switch:
 //!   that reaches no site, so its own argument rests only on lower states, and shows that it had its outcome.
 //! - **Detours.** A link leads, at once or by one more switch, to states that the other side leads to, past
-//!   the same ACLs. That needs no proof. It says nothing of loops, since a new link on a cycle is a finding.
+//!   the same ACLs. That needs no proof. A new link on a cycle is a finding, so for loops no neighbour may send
+//!   to its switch.
 //!   At a switch with no entries, the detour may instead begin one hop earlier: each neighbour that sends to it
 //!   also sends to one that has the link's far end. That is so while the spines of a plane change in turn.
 //!   A switch that lost every packet needs none for links to switches that start all packets themselves.
@@ -159,17 +160,21 @@ impl<'a, 's> Local<'a, 's> {
     fn clear(&mut self, id: SwitchId, change: &Change, kinds: Kinds) -> Kinds {
         let (Change { gained, lost, .. }, mut left) = (change, Kinds::empty());
         let has_entries = self.tables.switch(id).wiring(After).has_entries();
-        if kinds.contains(Kinds::LOOP) && !self.tries(|it| it.misses(id, gained, Kinds::LOOP)) {
-            left |= Kinds::LOOP;
+        // A loop or a dead end counts even for a header that is never delivered.
+        let Sweep { fence, suspect, .. } = self.sweep;
+        let is_fenced = fence.iter().any(|it| it.overlaps(&suspect.cube));
+        if kinds.contains(Kinds::LOOP) {
+            let by_detours =
+                |it: &mut Self| it.has_detours(id, (After, gained, is_fenced)) && it.is_avoided(id);
+            let is_old =
+                self.tries(|it| it.misses(id, gained, Kinds::LOOP)) || self.tries(by_detours);
+            left |= Kinds::LOOP.when(!is_old);
         }
         if kinds.contains(Kinds::BLACK_HOLE) {
             let by_sites = |it: &mut Self| {
                 !(change.gains_a_loss && it.kinds_at(id).contains(Kinds::BLACK_HOLE))
                     && it.misses(id, gained, Kinds::BLACK_HOLE)
             };
-            // A dead end counts even for a header that is never delivered.
-            let Sweep { fence, suspect, .. } = self.sweep;
-            let is_fenced = fence.iter().any(|it| it.overlaps(&suspect.cube));
             let detour = (!change.gains_a_loss).then_some((After, gained, is_fenced));
             let is_old = !change.gains_a_loss && self.tries(|it| it.only_joins_others(id, gained))
                 || self.either(id, detour, by_sites)
@@ -494,9 +499,8 @@ impl Local<'_, '_> {
     fn gains_no_inconsistency(&mut self, id: SwitchId, gained: &PortMask) -> bool {
         let is_alone = |own: &mut Self| {
             let links = own.live_links(After, id);
-            own.is_avoided(id)
-                && own.require(id, Claim::Within(links.clone()))
-                && own.misses(id, &links, Kinds::INCONSISTENT)
+            own.claim(id, Claim::Within(links.clone()));
+            own.is_avoided(id) && own.misses(id, &links, Kinds::INCONSISTENT)
         };
         if !self.is_even(id) {
             return false;
