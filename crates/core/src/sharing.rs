@@ -1,9 +1,10 @@
 //! Sweeps many small suspects as one, where each would walk the same large part of the network.
 //!
 //! Their *union* takes nothing for granted that one of them doesn't. It has the hull of their cubes and all their
-//! sites, and no longer prefix hides one. So a class that it clears is cleared in each. It alters no suspect:
+//! sites, which only tell it where an ACL is unlike its zone, since it has no floor. So a class that it clears is cleared in each. It alters no suspect:
 //! one with a class that is left is afterwards taken by itself.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
@@ -15,8 +16,9 @@ use crate::{Bounds, Core, Kinds, Question, Site, Suspect};
 
 /// So many suspects are looked at for each lane that a block has.
 const SUSPECTS_PER_LANE: usize = 8;
-/// The union may take as long as so many of them.
+/// The union may take as long as so many of them, and this much more for each.
 const MOST_BLOCKS: usize = 64;
+const SPARE_WORK: usize = 128;
 
 /// A suspect's classes, if they are few and can be swept.
 pub(crate) fn few_classes(question: Question, suspect: &Suspect) -> Option<Vec<LayerId>> {
@@ -33,20 +35,12 @@ fn union<'a>(all: impl Iterator<Item = &'a Suspect> + Clone) -> Suspect {
     let cube = all.clone().map(|it| it.cube).reduce(|a, b| a.hull(&b)).expect("there are some");
     let bounds: Option<Vec<&Bounds>> = all.clone().map(|it| it.bounds.as_ref()).collect();
     let bounds = bounds.map(|all| {
-        let mut sites = HashMap::<SwitchId, Site>::default();
+        let mut sites = BTreeMap::<SwitchId, Kinds>::new();
         for site in all.iter().flat_map(|it| &it.sites) {
-            let own = sites.entry(site.switch).or_insert(Site { length: None, ..*site });
-            own.kinds |= site.kinds;
-            own.is_dead_end |= site.is_dead_end;
+            *sites.entry(site.switch).or_default() |= site.kinds;
         }
-        let mut sites = Vec::from_iter(sites.into_values());
-        sites.sort_unstable_by_key(|it| it.switch);
-        Bounds {
-            sites,
-            is_steady: all.iter().all(|it| it.is_steady),
-            is_downhill: all.iter().all(|it| it.is_downhill),
-            ..Bounds::default()
-        }
+        let lasting = |(switch, kinds)| Site { switch, kinds, is_dead_end: true, length: None };
+        Bounds { sites: sites.into_iter().map(lasting).collect(), ..Bounds::default() }
     });
     Suspect { leaks: all.clone().any(|it| it.leaks), bounds, ..Suspect::whole(cube, Vec::new()) }
 }
@@ -82,7 +76,8 @@ impl Core {
         let mut classes = Vec::from_iter(classes);
         classes.sort_unstable_by_key(|&it| layers[it].dest);
         let kinds = kinds & members.clone().map(|it| it.kinds).collect();
-        let most_work = (work_of_one * count.min(MOST_BLOCKS)).min(budget.0 as usize);
+        let most_work =
+            ((work_of_one + SPARE_WORK) * count.min(MOST_BLOCKS)).min(budget.0 as usize);
         let (union, only) = (union(members), Some((&classes[..], work_of_one)));
         let sweep = Sweep { only, ..Sweep::new(question, &union, classes.len(), most_work) };
         let (mut store, known) = (self.sweep.take().unwrap_or_default(), self.counts.swept_work);
