@@ -327,11 +327,11 @@ impl Findings<'_> {
             let first = peers.next().flatten();
             (first.filter(|_| peers.clone().all(|it| it == first)), peers.next().is_none())
         }));
-        for id in 0..graph.len() {
+        for (id, &reached) in reached.iter().enumerate() {
             for arc in graph.arcs(id).iter().filter(|it| narrow[it.to()] != (None, false)) {
                 let (peer, has_one_hop) = narrow[arc.to()];
                 let set = walker.bdd.and(arc.set, dominated[arc.to()].delivered);
-                let set = walker.bdd.and(set, reached[id]);
+                let set = walker.bdd.and(set, reached);
                 let mut failures =
                     Vec::from_iter(peer.filter(|&it| Some(it) != failing(id)).map(|it| (it, set)));
                 if has_one_hop && elements.has_links && !set.is_empty() {
