@@ -3,7 +3,8 @@
 route:
   receiver: on-call
   group_by: [cluster, alertname]
-  # Long enough for an incident's alerts to arrive together. Another incident waits for no earlier one.
+  # An alert that is older than this, as hopcheck's are by default, is sent at once. Those that join its
+  # incident later update the same group. Another incident waits for no earlier one.
   group_wait: 5s
   group_interval: 5m
   repeat_interval: 4h

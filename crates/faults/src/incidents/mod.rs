@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use hopcheck_model::Waiver;
 use hopcheck_model::{
     Incident, LabelSet, MaintenanceWindow, Name, Network, Parts, Position, Prefix, TrackedFault,
 };
@@ -40,6 +41,26 @@ pub struct Group<'a> {
 
 fn id_of(first: &str, position: Position) -> Name {
     format!("{:016x}", xxhash_rust::xxh3::xxh3_64_with_seed(first.as_bytes(), position.0)).into()
+}
+
+/// Takes the faults that have opened in a maintenance window, and whose alerts it holds back, for waived.
+pub fn waive_maintenance(faults: &mut [TrackedFault], windows: &[Waiver]) {
+    for TrackedFault { fault, opened, pages, waiver, .. } in faults {
+        let holds = |own: &&Waiver| {
+            let Some(window) = own.window().filter(|_| opened.position > own.after) else {
+                return false;
+            };
+            let by = opened.switch.as_ref().filter(|_| !opened.or_before && !opened.unsure);
+            let mut listed = listed_prefixes(&fault.witness).peekable();
+            by.is_some_and(|it| window.switches.contains(it))
+                || fault.prefixes.is_none()
+                    && listed.peek().is_some()
+                    && listed.all(|it| window.has_subnet(&fault.witness.header.vrf, it))
+        };
+        if let Some(own) = windows.iter().find(holds) {
+            (*pages, *waiver) = (false, Some(own.id.clone()));
+        }
+    }
 }
 
 impl Grouping {

@@ -142,6 +142,14 @@ fn labels_are_replaced_whole_and_bad_ones_are_refused_with_the_cause() {
 }
 
 #[test]
+fn what_a_maintenance_window_holds_back_is_expected() {
+    let cluster = Cluster::fabric(&[]);
+    cluster.run("maintenance", &["spine1", "--for", "1h"], "").exits(0);
+    cluster.submit(&change("spine1", 1, &[discard("10.1.1.7")])).exits(1);
+    assert_eq!(incidents_when(&cluster, "it is listed", |all| all.len() == 1)[0]["expected"], true);
+}
+
+#[test]
 fn a_summary_says_who_changed_what_in_a_span() {
     let cluster = Cluster::fabric(&[]);
     cluster.submit(&change("tor2", 1, &[])).exits(0);

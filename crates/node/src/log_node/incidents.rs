@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_cluster::{Leader, Order, Taken, has_base};
-use hopcheck_faults::incidents::{CutOffs, DownPorts, Grouping};
+use hopcheck_faults::incidents::{CutOffs, DownPorts, Grouping, waive_maintenance};
 use hopcheck_faults::stored;
 use hopcheck_ledger::{Entry, Error, Ledger};
 use hopcheck_model::{Incident, Labels, Name, Position, Prefix, json};
@@ -115,7 +115,7 @@ async fn round<S: Sync>(serving: &Serving<'_, S>) -> Result<Arc<[Incident]>, Sto
     let (waivers, now_ms) = faults::in_force(serving).await?;
     let windows = serving.leadership.call(|leader| {
         let open = leader.waivers().iter().filter(|it| it.is_in_force(leader.now_us()));
-        Vec::from_iter(open.filter_map(|it| it.window()).cloned())
+        Vec::from_iter(open.filter(|it| it.window().is_some()).cloned())
     });
     let (windows, mut new) =
         (windows.await?, Grouping { network: serving.network()?, ..old.clone() });
@@ -150,7 +150,9 @@ async fn round<S: Sync>(serving: &Serving<'_, S>) -> Result<Arc<[Incident]>, Sto
     let listed = Some((register.clone(), paging.clone(), terms));
     let list = serving.read(move |_| {
         let open = register.open_faults(&waivers);
-        let faults = paging.complete(open, &register, &waivers, &new.network);
+        let mut faults = paging.complete(open, &register, &waivers, &new.network);
+        waive_maintenance(&mut faults, &windows);
+        let windows = Vec::from_iter(windows.iter().filter_map(|it| it.window()).cloned());
         Ok(Arc::from_iter(new.groups(&faults, &windows).into_iter().map(|it| it.incident)))
     });
     let list = list.await?;
