@@ -16,8 +16,21 @@ from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from lab import DAEMONS, LEAVES, PLANES, ROUTERS, Json, Lab
-from lab import bgp_of, configure, gateway_of, has_converged, say, sh, until
+from lab import (
+    DAEMONS,
+    LEAVES,
+    PLANES,
+    ROUTERS,
+    Json,
+    Lab,
+    bgp_of,
+    configure,
+    gateway_of,
+    has_converged,
+    say,
+    sh,
+    until,
+)
 from pings import lost_flows, until_traces_agree
 
 SHIPPED = Path(__file__).resolve().parents[2] / "deploy/prometheus/alertmanager.yml"
@@ -62,7 +75,9 @@ def settled() -> set[tuple[str, str, str]]:
 
 def are_cabled() -> bool:
     """Whether links with a carrier join all the leaves."""
-    planes = [{it for it in PLANES if "LOWER_UP" in sh(leaf, f"ip link show up{it}")} for leaf in LEAVES]
+    planes = [
+        {it for it in PLANES if "LOWER_UP" in sh(leaf, f"ip link show up{it}")} for leaf in LEAVES
+    ]
     return all(planes) and (set(PLANES) in planes or bool(set.intersection(*planes)))
 
 
@@ -161,7 +176,10 @@ def incidents(lab: Lab) -> None:
     config = SHIPPED.read_text().replace("5001/replace-with-your-pager", "9001/")
     Path("alertmanager.yml").write_text(config)
     flags = "--config.file=alertmanager.yml --storage.path=manager --cluster.listen-address="
-    lab.spawn("manager", ["prometheus-alertmanager", *flags.split(), "--web.listen-address=127.0.0.1:9093"])
+    lab.spawn(
+        "manager",
+        ["prometheus-alertmanager", *flags.split(), "--web.listen-address=127.0.0.1:9093"],
+    )
     receiver = ThreadingHTTPServer(("127.0.0.1", 9001), Receiver)
     threading.Thread(target=receiver.serve_forever, daemon=True).start()
     time.sleep(PAGES_DUE_S)
@@ -176,6 +194,11 @@ def incidents(lab: Lab) -> None:
     time.sleep(PAGES_DUE_S)
     lab.must("waivers", "--withdraw", windows.pop())
     pages(lab, "a half-finished undrain", 1, half_an_undrain)
+    # Default routes bring the links' own addresses to both spines, of which one drops some sources.
+    links = json.dumps({"dst": "10.2.0.0/16"})
+    lab.must(
+        "waive", "--kind", "inconsistent", "--match", links, "--reason", "links", "--for", "1h"
+    )
     sh("leaf3", "ip route add default via 10.1.3.10")
     for plane in PLANES:
         sh(f"spine{plane}", f"ip route add default via {gateway_of(f'spine{plane}', 'down3')}")
