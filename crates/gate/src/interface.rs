@@ -9,6 +9,7 @@ use hopcheck_model::{
 use hopcheck_order::Sequencer;
 use smallvec::SmallVec;
 
+use crate::reservation::Clock;
 use crate::{BlindSpots, Blob, Lookup, Shelving, Spots, Trial, Tried};
 
 /// The log's order as it stands. All but `committed` is as of the last step placed.
@@ -116,6 +117,10 @@ impl<T> View<'_, T> {
     /// The last position given out.
     pub(crate) fn last(&self) -> Position {
         self.sequencer.position()
+    }
+
+    pub(crate) fn clock(&self) -> Clock {
+        Clock { now_us: self.now_us, reports: self.sequencer.timed_reports() }
     }
 
     pub(crate) fn placed_seq(&self, switch: SwitchId) -> Seq {

@@ -74,6 +74,7 @@ pub(crate) struct Walker {
     pub graphs_given_up: u64,
     /// All that its jobs have charged to their budgets.
     pub work: u64,
+    pub credit: crate::deferred::Credit,
     room: Room,
 }
 
@@ -130,6 +131,7 @@ impl Walker {
             hits: Hits::default(),
             graphs_given_up: 0,
             work: 0,
+            credit: Default::default(),
             room: Room::default(),
         }
     }

@@ -23,6 +23,7 @@ pub(super) struct Reserved {
     pub untimed: Vec<Reverse<Released>>,
     /// The count of arrivals when it began.
     since: u64,
+    pub timed_reports: u64,
     /// For each switch with a report that waits at the caller, when the first came.
     pub elsewhere: BTreeMap<SwitchId, u64>,
 }
@@ -50,6 +51,11 @@ impl<T> Sequencer<T> {
         }
         self.reserved.scope = scope;
         self.untimed.extend(self.reserved.untimed.drain(..));
+    }
+
+    /// How many timed reports have been given a turn so far.
+    pub fn timed_reports(&self) -> u64 {
+        self.reserved.timed_reports
     }
 
     pub fn is_reserving(&self) -> bool {
