@@ -120,7 +120,8 @@ impl<T> View<'_, T> {
     }
 
     pub(crate) fn clock(&self) -> Clock {
-        Clock { now_us: self.now_us, reports: self.sequencer.timed_reports() }
+        let (reports, waiting) = self.sequencer.timed_reports();
+        Clock { now_us: self.now_us, reports, waiting }
     }
 
     pub(crate) fn placed_seq(&self, switch: SwitchId) -> Seq {

@@ -29,6 +29,10 @@ pub struct Config {
     /// With this many changes held, their senders are slowed.
     #[serde(default = "default_held_changes")]
     pub held_changes: NonZeroUsize,
+    /// Work in rounds of this length even at low rates. With 5, the usual wave takes half the cores, and waits
+    /// are two to three times as long. It is 0 since the wait matters most: see journal/rounds.md.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub round_ms: u8,
     /// The folder made by `hopcheck certs`. Without it, nodes listen on loopback only.
     #[serde(default)]
     pub tls: Option<PathBuf>,
@@ -45,6 +49,10 @@ pub struct Config {
     #[serde(default)]
     pub log: LogSettings,
     pub nodes: Vec<Node>,
+}
+
+fn is_zero(number: &u8) -> bool {
+    *number == 0
 }
 
 fn default_replicas() -> usize {
@@ -199,6 +207,7 @@ impl Config {
             replicas: default_replicas(),
             shards: None,
             held_changes: default_held_changes(),
+            round_ms: 0,
             tls: None,
             service: None,
             sign_on: None,
@@ -269,6 +278,9 @@ impl Config {
                     "`[sign_on]` needs TLS; add `tls = \"tls\"`, and run `hopcheck certs`".into()
                 );
             }
+        }
+        if self.round_ms > 10 {
+            return Err("`round_ms` must be from 0 to 10".into());
         }
         if self.replicas == 0 {
             return Err("`replicas` must be 1 or more".into());

@@ -175,7 +175,7 @@ impl Leader {
 
     /// Proposes what is due of the steps and the verdicts, together so that they share a sync.
     pub(super) fn propose_due(&mut self) {
-        let is_batch_due = self.batches.is_due(self.now_us);
+        let is_batch_due = self.batches.is_due(self.now_us, self.fleet.pace.round_us());
         if is_batch_due {
             self.propose_batch();
         }
@@ -189,7 +189,7 @@ impl Leader {
         Traffic {
             logged: Position(self.verdicts.last().0 - self.batches.open_steps()),
             has_uncommitted: self.batches.uncommitted().next().is_some(),
-            spacing_us: self.fleet.pace.spacing_us(),
+            round_us: self.fleet.pace.round_us(),
         }
     }
 
@@ -239,6 +239,7 @@ impl Leader {
         if let Some(position) = self.filters.poll_read(through) {
             self.outbox.push(Output::ReadFilters(position));
         }
-        self.verdicts.handle_committed(through, self.now_us, &self.network);
+        let times_us = (self.now_us, self.fleet.pace.round_us());
+        self.verdicts.handle_committed(through, times_us, &self.network);
     }
 }

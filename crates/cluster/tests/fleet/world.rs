@@ -154,6 +154,7 @@ impl World {
             replicas: REPLICAS,
             shards,
             held_changes: HELD_CHANGES,
+            least_round_us: 0,
             verifiers: Vec::new(),
             time: Default::default(),
         };

@@ -53,9 +53,9 @@ impl<T> Sequencer<T> {
         self.untimed.extend(self.reserved.untimed.drain(..));
     }
 
-    /// How many timed reports have been given a turn so far.
-    pub fn timed_reports(&self) -> u64 {
-        self.reserved.timed_reports
+    /// How many timed reports have been given a turn so far, and how many still wait for it.
+    pub fn timed_reports(&self) -> (u64, u64) {
+        (self.reserved.timed_reports, self.timed.count as u64)
     }
 
     pub fn is_reserving(&self) -> bool {

@@ -38,6 +38,9 @@ pub struct Layout {
     /// How many ranges to cut the addresses into at first [default: by the base's size]
     #[arg(long, value_name = "COUNT", value_parser = count())]
     shards: Option<usize>,
+    /// Work in rounds of this length even at low rates, which takes fewer cores and more time [default: 0]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u8).range(..=10))]
+    round_ms: Option<u8>,
     /// How far a switch's clock may be from true time [default: 1000]
     #[arg(long, value_name = "US")]
     clock_error_us: Option<u64>,
@@ -109,6 +112,7 @@ impl Layout {
             (Role::Verifier, verifiers),
         ])?;
         config.shards = self.shards.or(config.shards);
+        config.round_ms = self.round_ms.unwrap_or(config.round_ms);
         let time = &mut config.time;
         time.clock_error_us = self.clock_error_us.unwrap_or(time.clock_error_us);
         time.max_wait_ms = self.max_wait_ms.unwrap_or(time.max_wait_ms);
