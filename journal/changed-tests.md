@@ -117,3 +117,10 @@ Model testers who hadn't written them read the changed tests. Those that aren't 
 - `Scene::age` (8f58a018): a stricter end, but it no longer leaves a step by chance. All paging tests were run once with a step left, and only the one with [the open bug](bugs/expected-stop-pages-past-retention.md) failed.
 - The promise check's lie of a wrong turn sent a witness out of `l9`. In one run the true witness went there already, so nothing was caught, and the test failed. It now takes `l8` then.
 - **No second reader saw** the restorations, but for the last.
+
+## The round of 0.9.0
+
+A model developer who hadn't written them read the changes to `fleet/installs/random.rs` (65afd333 to df7b2c2a).
+
+- **The bound on lost runs** is `seeds / 32`, which is 0 at the usual 16 seeds. So for the senders that 0.8.0 tested it is as strict as before. With `HOPCHECK_SEEDS` of 32 or more it is looser, and accepted: those senders lie.
+- **The rule that excuses a lost run** applies only to changes of two rules, which only the new senders make. But since df516b30 nothing counted those runs, and each skips its last checks: **asked less.** The bound of one run in eight is **restored.** No second reader saw that.

@@ -96,6 +96,14 @@ fn bench_gives_each_roles_costs_and_the_waits_of_gated_changes_and_watchers_apar
     }
 }
 
+/// A verdict is stored a round after its change.
+#[test]
+fn a_cluster_that_is_told_to_works_in_rounds_and_answers_the_same() {
+    let lines =
+        with_cluster(&format!("bench {SMALL} --recheck 20 -- --round-ms 10")).exits(0).json();
+    assert!(part(&lines, "wave")["all"]["p50_ms"].as_f64() > Some(10.0));
+}
+
 /// Planted faults tie ungated switches' changes to gated ones that are first turned down.
 #[test]
 fn a_partly_gated_wave_makes_no_switch_blind() {
