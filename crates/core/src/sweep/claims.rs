@@ -74,8 +74,10 @@ pub(super) enum Claim {
     Relays(Side, PortMask),
     /// It sends to this port on these sides.
     Has(Sided<bool>, PortId),
-    /// Likewise, or else it sends over no link, and is as it was.
+    /// Likewise, or else it sends over no link after the step.
     HasOrEnds(Sided<bool>, Option<PortId>),
+    /// If it sends to the first port on this side, it sends to the second too.
+    Beside(Side, PortId, Option<PortId>),
     /// It lost every packet before the step.
     LostAll,
     /// The class was walked through the switch, so any member there may matter.
@@ -100,10 +102,11 @@ impl Claim {
             Self::Relays(side, ref most) => !live(side).is_empty() && live(side).is_within(most),
             Self::Has(sides, port) => has(sides, port),
             Self::HasOrEnds(sides, port) => {
-                port.is_some_and(|it| has(sides, it))
-                    || !live(After).meets(links)
-                        && (!switch.is_touched
-                            || actions.before == actions.after && live(Before) == live(After))
+                port.is_some_and(|it| has(sides, it)) || !live(After).meets(links)
+            }
+            Self::Beside(side, port, spare) => {
+                let sides = Sided::from_fn(|it| it == side);
+                !has(sides, port) || spare.is_some_and(|it| has(sides, it))
             }
             Self::LostAll => {
                 let does = switch.actions.get(actions.before).does;
