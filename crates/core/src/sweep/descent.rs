@@ -161,8 +161,7 @@ impl<const W: usize> Run<'_, '_, '_, W> {
 
     /// Clears a layer's class, and those inside a prefix of it, which are so many.
     fn descend(&mut self, id: LayerId, dest: Dest, inner: usize) -> Result<(), Stop> {
-        let layers = &self.sweep.tables.layers;
-        if layers.outward(id).any(|it| layers[it].notes.has_rewrites) {
+        if self.sweep.rewrites_inside(id) {
             return Err(GaveUp("rewrite").into());
         }
         let left = self.argue(id, dest)?;

@@ -138,11 +138,25 @@ impl<'a, 's> Local<'a, 's> {
                 changes.extend((!change.is_within(&Change::default())).then_some((id, change)));
             }
             own.changed.extend(changes.iter().map(|it| it.0));
-            changes.iter().for_each(|(id, change)| left |= own.clear(*id, change, kinds - left));
+            for (id, change) in &changes {
+                left |= match own.sweep.seeks_gains {
+                    true => kinds.when(!own.gains_nothing(*id, change)),
+                    false => own.clear(*id, change, kinds - left),
+                };
+            }
             let Store { claims, steered, .. } = &mut *own.store;
             left != kinds && claims.admit_filters(tables, cube, (steered, &mut own.work))
         });
-        if holds { left } else { kinds }
+        // To a sweep that seeks gains, kinds mean nothing.
+        if holds { left } else { kinds | Kinds::all().when(self.sweep.seeks_gains) }
+    }
+
+    /// Whether one switch has no end that it lacked, and keeps its deliveries, even if nothing leads to it.
+    fn gains_nothing(&mut self, id: SwitchId, change: &Change) -> bool {
+        !(change.gains_a_loss || change.gains_an_end || change.loses_an_exit)
+            && self.has_detours(id, (After, &change.gained, true))
+            && self.has_detours(id, (Before, &change.lost, false))
+            && self.misses(id, &change.gained, Kinds::LOOP)
     }
 
     /// Returns the kinds that one switch's change may have.
