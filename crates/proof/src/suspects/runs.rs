@@ -45,8 +45,10 @@ impl<'a> Gatherer<'a> {
             return false;
         }
         let is_alike = |Sort { first, .. }: &&mut Sort| {
-            (first.2.flaws, first.2.length, discriminant(&first.0), first.1)
-                == (mark.flaws, mark.length, discriminant(&owner), cube)
+            first.2.flaws == mark.flaws
+                && first.2.length == mark.length
+                && discriminant(&first.0) == discriminant(&owner)
+                && first.1 == cube
         };
         if let Some(sort) = self.sorts.iter_mut().take(OPEN_SORTS).find(is_alike) {
             sort.count += 1;
