@@ -13,6 +13,7 @@
 //!
 //! - The suspect has bounds, and all that rewrites it is routes that name another VRF, keep `dst`, and do no more.
 //! - The step edits no filter and no link, and no changed switch has a rewrite.
+//! - No floor stands for a lookup, and the first half also looks inside the fence.
 //! - Headers that may be rewritten again are left.
 
 use hopcheck_model::{Fields, KeyRange, Rewrite, Scope, Stage};
@@ -117,7 +118,7 @@ fn lookups_of(question: Question, suspect: &Suspect) -> Option<SmallVec<[Fields;
 fn left_beyond(question: Question, image: &Cube, budget: &mut Budget) -> Result<Vec<Cube>, Spent> {
     let (tables, everything) = (question.tables, Scope::everything());
     let question = Question { scope: &everything, ..question };
-    // The caller's graph is in the middle of another step's worth of searches.
+    // The caller's graph has the last search's settings.
     let (mut core, mut left) = (Core::default(), Vec::new());
     for suspect in question.proved.expect("it is a condition").ends_moved(tables, image) {
         budget.spend(16)?;

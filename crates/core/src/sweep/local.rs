@@ -13,6 +13,8 @@
 //!   the same ACLs. That needs no proof. It says nothing of loops, since a new link on a cycle is a finding.
 //!   A switch that lost every packet needs none for links to switches that start all packets themselves.
 //!
+//! A sweep for [gains](crate::Core::any_gain) takes only detours that begin at the changed switch, and a floor for loops.
+//!
 //! The step edits no filter, its switches make U-turns, and no rewrite or leak bears on the suspect. Each
 //! argument reads routes, and leaves [claims](super::claims), which the filters that forward must pass too.
 

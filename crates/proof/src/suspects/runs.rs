@@ -4,8 +4,6 @@
 //! step in its VRF meets them all. Past the first few, such marks form a *run*, which is cut, sorted and split
 //! as one. A test that drops marks drops a run only if it would drop each of them.
 
-use std::mem::discriminant;
-
 use hopcheck_model::SwitchId;
 use hopcheck_tables::Cube;
 use smallvec::SmallVec;
@@ -20,7 +18,8 @@ pub(super) type Run = Vec<(Owner, SwitchId)>;
 
 /// Marks that differ only in their switches.
 struct Sort<'a> {
-    first: (Owner, &'a Cube, &'a Mark),
+    cube: &'a Cube,
+    mark: &'a Mark,
     count: usize,
     run: Run,
 }
@@ -44,13 +43,10 @@ impl<'a> Gatherer<'a> {
         {
             return false;
         }
-        let is_alike = |Sort { first, .. }: &&mut Sort| {
-            first.2.flaws == mark.flaws
-                && first.2.length == mark.length
-                && discriminant(&first.0) == discriminant(&owner)
-                && first.1 == cube
+        let is_alike = |it: &&mut Sort| {
+            it.mark.flaws == mark.flaws && it.mark.length == mark.length && it.cube == cube
         };
-        if let Some(sort) = self.sorts.iter_mut().take(OPEN_SORTS).find(is_alike) {
+        if let Some(sort) = self.sorts.iter_mut().find(is_alike) {
             sort.count += 1;
             sort.run.extend((sort.count > self.fewest).then_some((owner, mark.switch)));
             return sort.count > self.fewest;
@@ -61,14 +57,14 @@ impl<'a> Gatherer<'a> {
             };
             self.sorts.remove(place);
         }
-        self.sorts.push(Sort { first: (owner, cube, mark), count: 1, run: Run::new() });
+        self.sorts.push(Sort { cube, mark, count: 1, run: Run::new() });
         false
     }
 
     /// Adds a [`Met`] for each run, on its part of the touch.
     pub fn finish(self, touch: &Cube, all: &mut Vec<Met>) -> Vec<Run> {
         let sorts = self.sorts.into_iter().filter(|it| !it.run.is_empty());
-        let add = |(Sort { first: (_, cube, mark), run, .. }, place): (Sort, u8)| {
+        let add = |(Sort { cube, mark, run, .. }, place): (Sort, u8)| {
             let ((owner, switch), cube) = (run[0], cube.and(touch).expect("they overlap"));
             let mark = Mark { switch, ..*mark };
             all.push(Met { cube, mark, owner: Some(owner), run: Some(place) });
