@@ -65,6 +65,8 @@ pub struct Verifier {
     pub busy: f32,
     /// Whether it takes feeds more slowly than they come.
     pub is_slow: bool,
+    /// Whether it tells its replicas that feeds have been waiting.
+    pub is_behind: bool,
     /// How many ticks it takes over a question, in which it goes on reporting.
     pub question_ticks: u64,
     /// How many steps it weighs in a tick, besides.
@@ -229,6 +231,7 @@ impl World {
             found: Vec::new(),
             spared: 0,
             most_open: 0,
+            is_behind: false,
             trails_fed: 0,
             trails_built: 0,
             reproved: 0,
@@ -705,6 +708,7 @@ impl Verifier {
                 }
                 *self.applied_lately.entry(shard).or_default() += steps_in(&feed.steps);
                 self.applied += steps_in(&feed.steps);
+                replica.set_behind(self.is_behind);
                 replica.handle_feed(&feed).into_iter().for_each(&mut send);
                 while replica.is_lacking() {
                     for message in self.inbox.iter().filter(|it| is_own(it)) {
