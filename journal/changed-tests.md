@@ -117,3 +117,8 @@ Model testers who hadn't written them read the changed tests. Those that aren't 
 - `Scene::age` (8f58a018): a stricter end, but it no longer leaves a step by chance. All paging tests were run once with a step left, and only the one with [the open bug](bugs/expected-stop-pages-past-retention.md) failed.
 - The promise check's lie of a wrong turn sent a witness out of `l9`. In one run the true witness went there already, so nothing was caught, and the test failed. It now takes `l8` then.
 - **No second reader saw** the restorations, but for the last.
+
+## This round, session 3
+
+- `the_feed_slows_once_snapshots_hold_all_that_they_may` went with the feed's stall (38f7c8fc). A model that hadn't written that commit read it: **asked less.** The new tests bounded only the count of open steps, so a replica that ignored `snapshot_bytes` passed them all.
+  **Added:** `snapshots_hold_no_more_than_they_may_though_there_is_room_for_more_steps`. On the same 1 MiB it allows 25 snapshots, where the old test allowed 500, and it covers the trail too.

@@ -36,6 +36,13 @@ fn sum(world: &World, count: impl Fn(&Verifier) -> usize) -> usize {
     world.verifiers.values().map(count).sum()
 }
 
+fn flap_a_port(world: &mut World, times: u64) {
+    let flap = |seq| vec![Op::SetPort { port: "right".into(), up: seq % 2 == 0 }];
+    (1..=times).for_each(|seq| {
+        world.submit(Change { ops: flap(seq), ..route(0, seq, "10.0.0.0/24", "host") })
+    });
+}
+
 /// One shard's two replicas have taken 2,000 steps, and judged none.
 fn with_a_backlog(seed: u64, room: Room) -> (World, Ring) {
     let (mut world, mut ring) = start(seed, 2, Some(1), room);
@@ -82,13 +89,13 @@ fn a_replica_that_is_behind_tries_few_of_a_storm_of_ports_and_every_narrow_step(
     let (mut world, mut ring) = start(7, 2, Some(1), room);
     world.verifiers.values_mut().for_each(|it| it.is_behind = true);
     world.set_pools(0);
-    let flap = |up| vec![Op::SetPort { port: "right".into(), up }];
-    (0..2000).for_each(|number| world.submit(ring.number(flap(number % 3 > 0))));
-    world.submit(ring.change_of(3));
+    flap_a_port(&mut world, 2000);
+    world.submit(route(2, 1, "10.0.3.0/24", "left"));
     world.ticks(100);
-    assert!(sum(&world, |it| it.started) < 6 * room.wide, "{}", sum(&world, |it| it.started));
+    // The standby keeps every snapshot that it takes.
+    assert!(world.verifiers.values().all(|it| it.most_open < 3 * room.wide));
     world.set_pools(20);
-    world.verdict(2000);
+    assert!(world.verdict(2000).kinds().contains(&Kind::Loop));
     assert!(world.leader.status().lag > 1000);
     world.set_pools(usize::MAX);
     ring.check(&mut world);
@@ -98,10 +105,7 @@ fn a_replica_that_is_behind_tries_few_of_a_storm_of_ports_and_every_narrow_step(
 fn a_fresh_loop_passes_the_backlog() {
     let (mut world, _) = start(2, 2, Some(1), Room::default());
     world.set_pools(0);
-    let flap = |seq| vec![Op::SetPort { port: "right".into(), up: seq % 2 == 0 }];
-    (1..=2000).for_each(|seq| {
-        world.submit(Change { ops: flap(seq), ..route(0, seq, "10.0.0.0/24", "host") })
-    });
+    flap_a_port(&mut world, 2000);
     world.ticks(100);
     world.set_pools(20);
     world.submit(route(2, 1, "10.0.3.0/24", "left"));
