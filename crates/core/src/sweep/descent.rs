@@ -194,7 +194,7 @@ impl<const W: usize> Run<'_, '_, '_, W> {
         }
         let left = self.argue(id, dest)?;
         if !left.is_empty() {
-            if self.shares_a_block(&layers[id]) {
+            if self.shares_a_block(&self.sweep.tables.layers[id]) {
                 self.waiting.push(id);
                 return Ok(());
             }
