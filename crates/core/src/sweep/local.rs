@@ -19,6 +19,8 @@
 //! - **No way in.** If no neighbour sends to a switch, only its own entries meet its change. With none it loses
 //!   no entry's packet. And an entry that reaches no uneven site has no inconsistency, whatever else it reaches.
 //!
+//! A sweep for [gains](crate::Core::any_gain) takes only detours that begin at the changed switch, and a floor for loops.
+//!
 //! The step edits no filter, its switches make U-turns, and no rewrite or leak bears on the suspect. Each
 //! argument reads routes, and leaves [claims](super::claims), which the filters that forward must pass too.
 
@@ -149,11 +151,25 @@ impl<'a, 's> Local<'a, 's> {
                 own.claim(id, Claim::Changes(change.clone()));
                 changes.extend((!change.is_within(&Change::default())).then_some((id, change)));
             }
-            changes.iter().for_each(|(id, change)| left |= own.clear(*id, change, kinds - left));
+            for (id, change) in &changes {
+                left |= match own.sweep.seeks_gains {
+                    true => kinds.when(!own.gains_nothing(*id, change)),
+                    false => own.clear(*id, change, kinds - left),
+                };
+            }
             let Store { claims, steered, .. } = &mut *own.store;
             left != kinds && claims.admit_filters(tables, cube, (steered, &mut own.work))
         });
-        if holds { left } else { kinds }
+        // To a sweep that seeks gains, kinds mean nothing.
+        if holds { left } else { kinds | Kinds::all().when(self.sweep.seeks_gains) }
+    }
+
+    /// Whether one switch has no end that it lacked, and keeps its deliveries, even if nothing leads to it.
+    fn gains_nothing(&mut self, id: SwitchId, change: &Change) -> bool {
+        !(change.gains_a_loss || change.gains_an_end || change.loses_an_exit)
+            && self.has_detours(id, (After, &change.gained, true))
+            && self.has_detours(id, (Before, &change.lost, false))
+            && self.misses(id, &change.gained, Kinds::LOOP)
     }
 
     /// Returns the kinds that one switch's change may have.
