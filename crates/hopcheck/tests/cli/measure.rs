@@ -11,7 +11,8 @@ fn part<'a>(lines: &'a [Value], name: &str) -> &'a Value {
 /// Runs a command that starts a cluster, and sees that it leaves nothing behind.
 fn with_cluster(args: &str) -> Run {
     let (dir, (port, _claim)) = (tempfile::tempdir().unwrap(), free_ports());
-    let args = format!("{args} --json --dir . --port {port}");
+    let (args, up_flags) = args.split_at(args.find(" -- ").unwrap_or(args.len()));
+    let args = format!("{args} --json --dir . --port {port}{up_flags}");
     let run = Run::new(dir.path(), &args.split(' ').collect::<Vec<_>>(), "");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
     assert!(std::net::TcpStream::connect(("127.0.0.1", port)).is_err());
