@@ -201,7 +201,12 @@ impl<const W: usize> Run<'_, '_, '_, W> {
             }
             self.begin_with(id)?;
             // By itself it reads less, so fewer break its claims.
-            if inner < self.sweep.settings.fewest_listed || !self.judge_and_claim(left)?.has(0) {
+            let (is_alone, known) = (inner >= self.sweep.settings.fewest_listed, self.local.claims.len());
+            let is_shared = is_alone && self.judge_and_claim(left)?.has(0);
+            if is_alone && !left.intersects(self.kinds) {
+                // It has given a witness of each kind that the arguments left.
+                self.local.claims.truncate(known);
+            } else if !is_shared {
                 return if inner > 0 { self.take_all_inside(dest) } else { Ok(()) };
             }
         }
