@@ -31,8 +31,6 @@ Medians for the sort of step that it was for, in the pod's two largest shards. C
 | | It is cleared, at worst | 1.9 s | 0.3 s, nearly all in order |
 | | It learns its routes, at worst | 1.1 s | 0.2 s |
 
-@RESULTS@
-
 ## What lost, and wrong guesses
 
 - **Sites that keep their own prefix,** so that the descent asks for a class's sites. It loses nothing, but every marked class is then visited and argued, at 200 µs beside 500 sites. Widened marks let most pass the claims unseen. Not built.
@@ -52,3 +50,10 @@ Medians for the sort of step that it was for, in the pod's two largest shards. C
 | A hidden layer with longer prefixes | Not needed for exactness, since an edited layer is an exception by itself. It stays, because `passes_over` is quicker there |
 
 A minute's hunt with each of the first three deleted ones left out found nothing. The fourth's hunt ran out of time with no result.
+
+## A wrong answer of ours
+
+Detours round a switch first asked a way round only of the neighbours that send to it on the other side. For lost links that is after the step. It could miss an entry that is cut off, when one step took two of a switch's ports down: that from a sender, and that to an uneven switch.
+The sender's own argument walks the network as it is after the step, and counts on the switch losing no delivery. Every older argument shows that, and this one doesn't. Senders on either side now count, as they did in the first draft, which we had "simplified".
+
+It was on the main branch for a quarter of an hour. The reader and 170,000 random steps had missed it. We found it while arguing the next shortcut, by asking what the *other* arguments take from this one. The case is `beside-lost-sender`.

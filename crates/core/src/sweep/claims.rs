@@ -76,8 +76,8 @@ pub(super) enum Claim {
     Has(Sided<bool>, PortId),
     /// Likewise, or else it sends over no link after the step.
     HasOrEnds(Sided<bool>, Option<PortId>),
-    /// If it sends to the first port on this side, it sends to the second too.
-    Beside(Side, PortId, Option<PortId>),
+    /// If it sends to the first port on either side, it sends to the second on that one's side.
+    Beside(PortId, Option<(Side, PortId)>),
     /// It lost every packet before the step.
     LostAll,
     /// The class was walked through the switch, so any member there may matter.
@@ -104,9 +104,9 @@ impl Claim {
             Self::HasOrEnds(sides, port) => {
                 port.is_some_and(|it| has(sides, it)) || !live(After).meets(links)
             }
-            Self::Beside(side, port, spare) => {
-                let sides = Sided::from_fn(|it| it == side);
-                !has(sides, port) || spare.is_some_and(|it| has(sides, it))
+            Self::Beside(port, spare) => {
+                let has = |(side, port)| has(Sided::from_fn(|it| it == side), port);
+                !has((Before, port)) && !has((After, port)) || spare.is_some_and(has)
             }
             Self::LostAll => {
                 let does = switch.actions.get(actions.before).does;

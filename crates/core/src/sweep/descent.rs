@@ -200,7 +200,8 @@ impl<const W: usize> Run<'_, '_, '_, W> {
             }
             self.begin_with(id)?;
             // By itself it reads less, so fewer break its claims.
-            let (is_alone, known) = (inner >= self.sweep.settings.fewest_listed, self.local.claims.len());
+            let (is_alone, known) =
+                (inner >= self.sweep.settings.fewest_listed, self.local.claims.len());
             let is_shared = is_alone && self.judge_and_claim(left)?.has(0);
             if is_alone && !left.intersects(self.kinds) {
                 // It has given a witness of each kind that the arguments left.

@@ -17,7 +17,7 @@
 //!   also sends to one that has the link's far end. That is so while the spines of a plane change in turn.
 //!   A switch that lost every packet needs none for links to switches that start all packets themselves.
 //! - **No way in.** If no neighbour sends to a switch, only its own entries meet its change. With none it loses
-//!   no entry's packet. And an entry that reaches no uneven site has no inconsistency, whatever else it reaches.
+//!   no entry's packet. And an entry that reaches no site of a kind has no finding of it, whatever else it reaches.
 //!
 //! A sweep for [gains](crate::Core::any_gain) takes only detours that begin at the changed switch, and a floor for loops.
 //!
@@ -198,14 +198,23 @@ impl<'a, 's> Local<'a, 's> {
             left |= Kinds::BLACK_HOLE.when(!is_old);
         }
         if !((kinds & FAULTS) - left).is_empty() {
-            let detour = Some((Before, lost, false));
-            let is_kept = !change.loses_an_exit
-                && self.either(id, detour, |it| it.keeps_its_deliveries(id, lost));
+            let (detour, only_loops) =
+                (Some((Before, lost, false)), (kinds & FAULTS) - left == Kinds::LOOP);
+            let by_sites = |it: &mut Self| {
+                only_loops && it.is_alone_beside_losses(id, Kinds::LOOP)
+                    || it.keeps_its_deliveries(id, lost)
+            };
+            let is_kept = !change.loses_an_exit && self.either(id, detour, by_sites);
             left |= (kinds & FAULTS).when(!is_kept);
         }
         if kinds.contains(Kinds::INCONSISTENT) {
             let detour = (!change.gains_an_end).then_some((After, gained, false));
-            let is_old = self.either(id, detour, |it| it.gains_no_inconsistency(id, gained));
+            let by_sites = |it: &mut Self| {
+                it.is_even(id)
+                    && (it.is_alone_beside_losses(id, Kinds::INCONSISTENT)
+                        || it.had_its_outcome(id, gained))
+            };
+            let is_old = self.either(id, detour, by_sites);
             left |= Kinds::INCONSISTENT.when(!is_old);
         }
         left
@@ -315,9 +324,12 @@ impl Local<'_, '_> {
         })
     }
 
-    /// Whether a switch has no entries, and on the other side every neighbour that sends to it has a way round
-    /// it, to all that some of its links lead to. The path so far is the other side's, so only that side's
-    /// senders count. A packet that may not turn back to the way round came from there, and could have gone on.
+    /// Whether a switch has no entries, and every neighbour that sends to it has a way round it on the other
+    /// side, to all that some of its links lead to. A packet that may not turn back to the way round came from
+    /// there, and could have gone on.
+    ///
+    /// A neighbour counts even if the step takes its link away. Its own argument may have walked this switch only
+    /// as it is after the step, and so counts on losing no delivery beyond it.
     fn has_detours_around(
         &mut self,
         id: SwitchId,
@@ -332,7 +344,7 @@ impl Local<'_, '_> {
         }
         let (tried, mut fitting) = (self.new_stamp(), SmallVec::<[SwitchId; 8]>::new());
         wiring.links.iter().map(|it| wiring.peer(it)).all(|(peer, port)| {
-            if self.tries(|it| it.require(peer, Claim::Beside(other, port, None))) {
+            if self.tries(|it| it.require(peer, Claim::Beside(port, None))) {
                 return true;
             }
             let (own, spare) = (tables.switch(peer).wiring(After), self.live_links(other, peer));
@@ -347,15 +359,15 @@ impl Local<'_, '_> {
                     fitting.extend(is_new.then_some(by));
                     fitting.contains(&by)
                 });
-            way.is_some_and(|it| self.require(peer, Claim::Beside(other, port, Some(it))))
+            way.is_some_and(|it| self.require(peer, Claim::Beside(port, Some((other, it)))))
         })
     }
 
-    /// Whether no neighbour sends to a switch after the step.
+    /// Whether no neighbour sends to a switch, on either side.
     fn is_avoided(&mut self, id: SwitchId) -> bool {
         let wiring = self.tables.switch(id).wiring(After);
         let mut ends = wiring.links.iter().map(|it| wiring.peer(it));
-        ends.all(|(peer, port)| self.require(peer, Claim::Beside(After, port, None)))
+        ends.all(|(peer, port)| self.require(peer, Claim::Beside(port, None)))
     }
 
     /// Whether a switch lost every packet before, and some links lead only to switches that start every packet
@@ -512,19 +524,16 @@ impl Local<'_, '_> {
 
 /// One clean path.
 impl Local<'_, '_> {
-    fn gains_no_inconsistency(&mut self, id: SwitchId, gained: &PortMask) -> bool {
-        let is_alone = |own: &mut Self| {
-            let links = own.live_links(After, id);
-            own.claim(id, Claim::Within(links.clone()));
-            own.is_avoided(id) && own.misses(id, &links, Kinds::INCONSISTENT)
-        };
-        if !self.is_even(id) {
-            return false;
-        }
-        // A clean path must pass beneath those too, so each longer prefix that lowers one needs its own.
-        let has_losses =
-            self.store.sites.iter().any(|it| it.is_lasting && it.kinds == Kinds::BLACK_HOLE);
-        has_losses && self.tries(is_alone) || self.had_its_outcome(id, gained)
+    /// Whether no neighbour sends to a switch, and its links lead to no site of a kind. It is tried only beside
+    /// lasting losses: a clean path must pass beneath those, so every longer prefix there has to be looked at.
+    fn is_alone_beside_losses(&mut self, id: SwitchId, kind: Kinds) -> bool {
+        self.read_sites();
+        self.store.sites.iter().any(|it| it.is_lasting && it.kinds == Kinds::BLACK_HOLE)
+            && self.tries(|own| {
+                let links = own.live_links(After, id);
+                own.claim(id, Claim::Within(links.clone()));
+                own.is_avoided(id) && own.misses(id, &links, kind)
+            })
     }
 
     /// Whether an even switch gains no delivery and no denial, by some links or by itself.
