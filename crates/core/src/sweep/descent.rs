@@ -189,19 +189,24 @@ impl<const W: usize> Run<'_, '_, '_, W> {
 
     /// Clears a layer's class, and those inside a prefix of it, which are so many.
     fn descend(&mut self, id: LayerId, dest: Dest, inner: usize) -> Result<(), Stop> {
-        let layers = &self.sweep.tables.layers;
-        if layers.outward(id).any(|it| layers[it].notes.has_rewrites) {
+        if self.sweep.rewrites_inside(id) {
             return Err(GaveUp("rewrite").into());
         }
         let left = self.argue(id, dest)?;
         if !left.is_empty() {
-            if self.shares_a_block(&layers[id]) {
+            if self.shares_a_block(&self.sweep.tables.layers[id]) {
                 self.waiting.push(id);
                 return Ok(());
             }
             self.begin_with(id)?;
             // By itself it reads less, so fewer break its claims.
-            if inner < self.sweep.settings.fewest_listed || !self.judge_and_claim(left)?.has(0) {
+            let (is_alone, known) =
+                (inner >= self.sweep.settings.fewest_listed, self.local.claims.len());
+            let is_shared = is_alone && self.judge_and_claim(left)?.has(0);
+            if is_alone && !left.intersects(self.kinds) {
+                // It has given a witness of each kind that the arguments left.
+                self.local.claims.truncate(known);
+            } else if !is_shared {
                 return if inner > 0 { self.take_all_inside(dest) } else { Ok(()) };
             }
         }
