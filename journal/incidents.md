@@ -42,7 +42,8 @@ A wait over 10 s would gather them, and would put every page off by as much. We 
 
 ## In a live fabric
 
-`experiments/live-fabric/operators.py` has three leaves and two spines with FRR, agents, TLS and a real Alertmanager. FABRIC
+`experiments/live-fabric/operators.py` has three leaves and two spines with FRR, agents, TLS and a real Alertmanager. A dead rack, a half-finished undrain and a typo in a prefix list each brought one notification, and a drain under a maintenance window none.
+The first run showed that drain as paging, though no alert fired, so what a window holds back now counts as expected. It also had a second notification before the typo: the script's own new default routes made an inconsistency for the links' addresses, which it now waives.
 
 ## Left
 

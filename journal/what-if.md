@@ -20,7 +20,7 @@ It can only overstate, by packets that are denied everywhere. An outcome comes o
 **Narrowing routes are weighed, and not walked.** We expected about one group for each rack, and got 182,324 at a tenth of full size: each host also has a few switches that keep a random part of their next hops.
 Those routes are now left out of the hash. Each is held against the group's graph, usually by three next hops. Only if it alters what its switch needs is anything walked, and for a rack only that rack's entries.
 
-FIGURES
+On one thread of an unoptimised build, a tenth of full size then had 10,221 groups, and took 107 s on a busy machine.
 
 ## How it was checked
 
