@@ -153,6 +153,7 @@ ROWS = [
         ("Trace", {2: "tor1", 4: '{"dst": "10.1.2.9"}'}),
     ),
     Row(READS_ALL, post("/v1/diff", line()), ("Diff", {3: changes(line())})),
+    Row(READS_ALL, get("/v1/whatif?each=link"), ("WhatIf", {1: "link"})),
     Row(READS_ALL, post("/v1/plan", line()), ("Plan", {1: changes(line())})),
     *recording(CHANGES, line()),
     *recording(CHANGES, expecting("10.7.0.0/16")),

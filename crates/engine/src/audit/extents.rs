@@ -85,7 +85,7 @@ impl Engine {
 impl Walker {
     /// Does the work on one class. `None` if that is too complex. Only classes that are can use up the budget,
     /// so no number of others does.
-    pub(super) fn within_limits<T>(
+    pub(crate) fn within_limits<T>(
         &mut self,
         plane: &Plane,
         work: impl FnOnce(&mut Self) -> Option<T>,
@@ -131,7 +131,7 @@ fn with_exceptions(bdd: &mut Bdd, set: Set, prefix: Prefix) -> Option<Matches> {
 }
 
 /// A prefix, less the classes inside it.
-pub(super) fn own_ranges(plane: &Plane, dest: Dest) -> Vec<KeyRange> {
+pub(crate) fn own_ranges(plane: &Plane, dest: Dest) -> Vec<KeyRange> {
     outside(dest.range(), plane.classes_inside(dest).map(|id| plane.dest_of(id).range()))
 }
 
