@@ -61,7 +61,7 @@ def start(running):
     lines = ['cluster = "gray"', 'network = "network.json"', 'tls = "tls"']
     for name, role, site in NODES:
         lines += ["[[nodes]]", f'name = "{name}"', f'role = "{role}"']
-        lines += [f'address = "{ADDRESS[name]}:7000"', f"threads = {4 if role == 'verifier' else 2}"]
+        lines += [f'address = "{ADDRESS[name]}:7000"', f"threads = {6 if role == 'verifier' else 2}"]
         lines += [f'data_dir = "{name}"'] * (role == "log") + [f'site = "s{site}"'] * (not args.no_sites)
     Path("cluster.toml").write_text("\n".join(lines))
     sh(f"{args.hopcheck} certs --config cluster.toml >/dev/null")
@@ -137,7 +137,8 @@ def measure(running):
         own = p99s[LEAD_S + index * each_s :][:each_s]
         new = [round(it - index * each_s, 2) for it in terms_s if it // each_s == index]
         print(trouble, "p99 by second", own[: args.trouble_s], "after", own[args.trouble_s :], "new terms at", new)
-    print("all", wave["all"], "\ncheck", lines[-1], "\nexit", bench.returncode)
+    check = lines[-1]["check"]
+    print("all", wave["all"], {it: check[it] for it in ["wrong", "unanswered"]}, "exit", bench.returncode)
 
 
 if any(json.loads(subprocess.check_output(["ip", "-j", "address", "show", "up"]))):
