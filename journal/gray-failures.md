@@ -36,30 +36,37 @@ The load could also cause the loss, by filling the leader's link, and then the t
 
 ## Figures
 
-[The rig](../experiments/gray-failures/run.py) gives each of eleven nodes a network namespace, with TLS and three sites 2 ms apart. Loss is of what the node sends. Each trouble lasts 6 s.
-These are single runs of `larkspur` on 16 cores of a busy machine, so compare each with its own calm. No answer was wrong or missing.
+[The rig](../experiments/gray-failures/run.py) gives each of eleven nodes a network namespace, with TLS and three sites 2 ms apart. Loss is of what the node sends. Each trouble lasts 5 or 6 s.
+These are single runs of `larkspur` at 20,000 changes a second. No answer was wrong or missing, by the labels.
 
-| p99 in ms, second by second | 9cc9a3a6, 20,000 a second | now, 5,000 a second | a new leader after |
+| p99 in ms, second by second | 9cc9a3a6 | 309eb7f4 | a new leader after |
 |---|---|---|---|
-| Calm | 38, 50, 42 | 41, 27, 34 | |
-| The leader loses 5% | 211, 213, 243, 224, 226, 626 | 197, 27, 29, 22, 30, 27 | Never, and now 0.9 s |
-| The leader loses 20% | 609, 719, 1,331, 819, 409, 153 | 618, 374, 45, 36, 43, 30 | 4.1 s, and now 0.9 s |
-| Its syncs take 1 s | 44, 36, 47, 38, 52, 51 | 64, 97, 28, 22, 20, 24 | Never, and now 1.3 s |
-| A gateway loses 5% | 211, 228, 181, 192, 155, 208 | 634, 169, 29, 88, 58, 29 | |
-| A gateway loses 20% | 662, 1,243, 666, 649, 662, 768 | 1,573, 651, 193, 118, 114, 100, in a run whose calm was 90 to 126 | |
-| A verifier loses 20% | 32, 35, 32, 47, 32, 34 | 28, 59, 35, 32, 32, 39 | |
-| Every node loses 2% | 121, 257, 192, 199, 211, 122 | 210, 218, 194, 104, 222, 210 | Never |
-| The leader's site is cut off | 335, 42, 103, 91, 119, 54 | 305, 34, 45, 38, 53, 47 | 0.15 s |
+| Calm | 38, 50, 42 | 25, 26, 25 | |
+| The leader loses 5% | 211, 213, 243, 224, 226, 626 | 181, 118, 34, 33, 56, 56 | Never, and now 1.9 s |
+| The leader loses 20% | 609, 719, 1,331, 819, 409, 153 | 794, 26, 22, 27, 23, 25 | 4.1 s, and now 0.8 s |
+| The same, both ways | | 731, 39, 40, 33, 33 | 0.8 s |
+| Its syncs take 1 s | 44, 36, 47, 38, 52, 51 | 24, 95, 26, 19, 21, 21 | Never, and now 1.4 s |
+| A gateway loses 5% | 211, 228, 181, 192, 155, 208 | 195, 25, 22, 22, 21, 20 | |
+| Another loses 20%, 2 s after that has ended | | **654, 1,469, 1,138, 919, 1,410, 1,305** | |
+| A gateway loses 20% (now both ways) | 662, 1,243, 666, 649, 662, 768 | 586, 38, 33, 37, 29 | |
+| A verifier loses 20% | 32, 35, 32, 47, 32, 34 | 32, 24, 23, 23, 24, 23 | |
+| Every node loses 2% | 121, 257, 192, 199, 211, 122 | 197, 214, 216, 227, 182, 588 | Never |
+| The leader's site is cut off | 335, 42, 103, 91, 119, 54 | 286, 38, 32, 31, 36, 33. The longest wait was 326 | 0.2 s |
+| **Full size:** calm | | 27, 23, 23 | |
+| The leader loses 5% | | 329, 153, 47, 37, 41 | 1.5 s |
+| A gateway loses 20% | | 416, 23, 24, 30, 31 | |
+| The leader's site is cut off | | 342, 46, 62, 52, 46 | 0.2 s |
 
-The old build ran at scale 0.05 on seed 41, and the new at 0.02 on seed 42. In the new run no wait was over 751 ms, and we didn't note the longest for the site alone.
-**The two columns aren't like for like, and nothing ran at full size.** The new build at 20,000 a second had a calm p99 of 200 to 400 ms, and the old at 5,000 had 570 to 970, when the machine was busier.
-In that first run leaders were still left after 1.1, 1.1 and 1.4 s, and at no other time but for the site.
+The first eleven rows are at scale 0.05, on seed 41. The old build had 16 cores of a busy machine and the new a quiet 32, so compare each with its own calm. At full size no wait was over 913 ms, we didn't note the site's own longest, and its return had one second at 310.
+A leader that lost 5% was left after 0.9, 1.0, 1.1, 1.5 and 1.9 s in five runs, so 2 s has little slack there. On cores so busy that the calm p99 was 200 to 400 ms, no leader stood down without cause in 107 s.
+
+**The bold row was a fault of design.** A client wanted most other gateways to be better, and the first still remembered its loss. Half now do. That has a unit test, and wasn't measured again. Among three log nodes the same can still hold a handover up for 10 s.
 
 ## What was wrong, or is left
 
 - **We expected the slow disk to cost the most. It cost nothing** in 6 s, since three followers make a quorum without the leader's own sync. It is still left, because that quorum has no slack, and a snapshot would wait.
 - **Nor did a lossy verifier,** for plain changes: its partner steps in after 4 ms. It now stops being the judge for the sake of the gate and of questions, which go to one replica. That gain wasn't measured.
-- When every node loses 2%, nothing moves, and the p99 is about 210 ms. A lower `tcp_rto_min_us` should mend that, and would also hide the loss from the pings. Our one run with 10 ms was drowned by other work.
+- When every node loses 2%, nothing moves, and the p99 is about 210 ms. With `tcp_rto_min_us` at 10 ms on all ends it was 39 to 46, and a leader's 5% cost as little. But the pings then see no loss, and a leader that lost 20% stayed, at 101 to 141 ms with one second at 1,072. So the nodes don't set it on their sockets. With the kernel's count of retransmissions as the signal, they could have both.
 - Stolen time has a unit test only. No machine here has any.
 - A gateway that loses packets only to its clients isn't noticed. Python and clients behind a load balancer don't read the pulse.
 

@@ -54,7 +54,7 @@ Parquet is read by column, so the table above no longer holds for that.
 | The same, in one coalesced file | | 15 | 22 | 0.48 |
 | 5,984 switches, 46 million routes | | 270 | 409 | 5.3 |
 
-The small store's output is the same byte for byte, and so were the three labs'. The large one's base has 10 GB, and wasn't loaded. The peak is when all devices have their routes, at 96 bytes each.
+The small store's output is the same byte for byte, and so were the three labs'. On 16 saturated cores it had the same peak, and was stopped after 145 s and 422 s of CPU. Its base has 10 GB, and wasn't loaded. The peak is when all devices have their routes, at 96 bytes each.
 
 ## NX-OS
 
