@@ -45,11 +45,15 @@ impl Engine {
         self.read_rules_meeting(scope, None, reader);
     }
 
+    pub fn has_no_premises(&self) -> bool {
+        self.plane.outdated.has_no_premises()
+    }
+
     /// Whether its tables are all that it knows of the switches: there are no unmodelled rules, premises or interfaces.
     pub fn is_plain(&self) -> bool {
         let plane = &self.plane;
         self.unmodelled_switches() == 0
-            && plane.outdated.has_no_premises()
+            && self.has_no_premises()
             && plane
                 .tables
                 .switch_ids()

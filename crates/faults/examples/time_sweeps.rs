@@ -100,6 +100,9 @@ fn main() {
 
 /// Of the switch with edge ports that has the most routes which deliver.
 fn expected_steps(engine: &Engine, args: &Args) -> Vec<Change> {
+    if args.shut == 0 && !args.drain {
+        return Vec::new();
+    }
     let network = engine.network();
     let mut counts = vec![0; network.switch_slots()];
     engine.read_rules(engine.scope(), &mut |id: hopcheck_model::SwitchId, op: &Op| {

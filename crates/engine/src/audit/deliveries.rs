@@ -10,7 +10,9 @@ use std::iter::zip;
 use hopcheck_model::{End, Key, KeyRange, Match, Prefix, Scope, Step, SwitchId};
 
 use super::extents::own_ranges;
-use super::last_hops::{admits_by_port, ends_no_last_delivery, gets_every_header};
+use super::last_hops::{
+    admits_by_port, ends_no_last_delivery, gets_every_header, neighbours_send_all,
+};
 use super::local::excused;
 use crate::Engine;
 use crate::area::{Area, Areas, areas, changed_switches, clip};
@@ -250,6 +252,11 @@ impl<'a> Walk<'a> {
         self.any_delivered(&fates)
     }
 
+    /// Whether no more comes to these switches from those starts than from the nearer ones.
+    fn adds_nothing(&self, reach: Reach, view: View, switches: &[SwitchId]) -> bool {
+        matches!(reach, Reach::All) && neighbours_send_all(view, self.class, switches)
+    }
+
     fn delivered_by(&mut self, switch: SwitchId, reaches: &[Reach]) -> Set {
         let view = self.class.plane.view(Side::After);
         let mut sure = self.delivered(view, &starts_around(view, &[switch], Reach::Own));
@@ -258,7 +265,9 @@ impl<'a> Walk<'a> {
         }
         let possible = self.delivered(view, &states_of(view, &[switch]));
         for &reach in reaches {
-            if self.bdd().minus(possible, sure).is_empty() {
+            if self.bdd().minus(possible, sure).is_empty()
+                || self.adds_nothing(reach, view, &[switch])
+            {
                 break;
             }
             let (analysis, roots) = self.analyse(view, &starts_around(view, &[switch], reach));
@@ -310,7 +319,7 @@ impl<'a> Walk<'a> {
         // No packet need come to a state.
         let mut unproved = ended;
         for reach in [Reach::Own, Reach::Neighbours, Reach::All] {
-            if !unproved.is_empty() {
+            if !unproved.is_empty() && !self.adds_nothing(reach, before, &changed) {
                 let delivered = self.delivered(before, &starts_around(before, &changed, reach));
                 unproved = self.bdd().minus(unproved, delivered);
             }

@@ -2,11 +2,13 @@
 //!
 //! Every switch's own packets are a start. If a switch neither steers a class nor admits by port, whatever it passes on
 //! from a port it also passes on as its own. So the path up to there has no say in whether a header is delivered at all.
+//! An edge port that is down is still an entry, so shutting one takes no start away.
 
 use hopcheck_model::{Stage, SwitchId};
 use hopcheck_tables::{ActionId, Does};
 
 use crate::altered::altered_switches;
+use crate::overlay::rewriters;
 use crate::store::{Ingress, Side, View};
 use crate::walk::{Class, GuardId, NextHop, Target, Walker};
 
@@ -24,6 +26,19 @@ pub(super) fn admits_by_port(view: View, switch: SwitchId) -> bool {
     ways.len() > 1 && ways[0].acl.is_some() && has(false, true) && has(true, false)
 }
 
+fn passes_on_as_its_own(view: View, class: &Class, switch: SwitchId) -> bool {
+    !class.may_be_steered(view, switch) && !admits_by_port(view, switch)
+}
+
+/// True only if whatever comes to one of these switches over a link also comes there from a neighbour's own start.
+pub(super) fn neighbours_send_all(view: View, class: &Class, switches: &[SwitchId]) -> bool {
+    let mut peers = switches.iter().flat_map(|&it| view.far_ends(it));
+    class.plane.settings.shortcuts
+        && !class.plane.is_edited()
+        && rewriters(class).is_empty()
+        && peers.all(|it| passes_on_as_its_own(view, class, it))
+}
+
 /// True only if every header that was delivered before the open step still is.
 ///
 /// Take the last altered switch on a path that delivered. If it only relayed, and to a switch whose own packets
@@ -31,9 +46,7 @@ pub(super) fn admits_by_port(view: View, switch: SwitchId) -> bool {
 pub(super) fn ends_no_last_delivery(walker: &mut Walker, class: &Class) -> bool {
     let (plane, view) = (class.plane, class.plane.view(Side::Before));
     let starts_anew = |hop: NextHop| match hop.to {
-        Target::Ingress(Ingress { switch, .. }) => {
-            !class.may_be_steered(view, switch) && !admits_by_port(view, switch)
-        }
+        Target::Ingress(Ingress { switch, .. }) => passes_on_as_its_own(view, class, switch),
         Target::Edge(_) => false,
         Target::Unlinked(_) => true,
     };

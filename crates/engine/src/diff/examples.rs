@@ -22,9 +22,9 @@ const PROBES: usize = 16;
 const FEWEST_SHIFTING: usize = 4;
 /// A filter or a route with no longer a prefix is tried on those classes, since its own class may be unused.
 const BROAD_LENGTH: u8 = 8;
-/// The examples get this share of a step's work, and so much more for each rule.
-const STEP_SHARE: u64 = 128;
-const WORK_PER_RULE: u64 = 1;
+/// The examples get this share of a step's work, and a unit more for each so many rules.
+const STEP_SHARE: u64 = 256;
+const RULES_PER_UNIT: u64 = 2;
 /// Once a class has taken more than this share of that, single headers stand for the classes.
 const EXACT_SHARE: u64 = 32;
 
@@ -71,11 +71,12 @@ impl Diff {
         if !is_hopeless {
             return false;
         }
-        for matching in kinds {
+        let allowed = plane.settings.step_work / STEP_SHARE + plane.size() as u64 / RULES_PER_UNIT;
+        let end = plane.budget.left().saturating_sub(allowed / 2);
+        for matching in kinds.take_while(|_| plane.budget.left() > end) {
             probes.iter().step_by(PROBES / 2).find(|it| probed.try_a_header(walker, it, &matching));
         }
 
-        let allowed = plane.settings.step_work / STEP_SHARE + WORK_PER_RULE * plane.size() as u64;
         let (start, mut seen, mut tried) =
             (plane.budget.left(), HashSet::default(), HashSet::default());
         let (mut is_exact, mut is_cut_short) = (true, false);

@@ -15,6 +15,7 @@ use hopcheck_model::{
 use super::audits::{self, Agenda, Findings};
 use super::excuses::{self, Excuse, Excuses, Terms, Unread, scope_of};
 use super::headers::fields_of;
+use super::lapses::KeptTables;
 use super::ranges::{destinations, difference, intersection, union};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
 use super::writes::Alteration;
@@ -60,7 +61,8 @@ pub(super) async fn audit(
         excuses.merge(more);
         has_given_up |= gives_up;
     }
-    has_given_up |= excuses.review(sweep, source, (&own, sweep.at)).await?;
+    has_given_up |=
+        excuses.review(sweep, source, (&own, sweep.at), &mut KeptTables::default()).await?;
 
     let mut usable = excuses.current.clone();
     let missed = agenda.owed.iter().filter(|it| it.is_due()).map(|it| it.scope());
@@ -141,7 +143,8 @@ impl Replay<'_> {
             return Ok(());
         }
         let mut engine = source.unproved_engine(scope.clone(), from, window).await?;
-        let mut watch = Watch::new(&self.excuses, &engine);
+        let (mut watch, mut kept) =
+            (Watch::new(&self.excuses, &engine), KeptTables::new(scope.clone()));
         for Placed { position, step, .. } in window.steps() {
             yield_now().await;
             let (expects, footprint) = (self.sweep.own_expects(position, &step), step.footprint());
@@ -162,10 +165,16 @@ impl Replay<'_> {
                 (&engine, &self.mended),
             );
             let (at, due) = (Position(position.0 - 1), union([&expected, &worsened]));
-            self.has_given_up |= self.excuses.review(self.sweep, source, (&due, at)).await?;
+            kept.note(&engine, at, &self.excuses.lapses);
+            self.has_given_up |=
+                self.excuses.review(self.sweep, source, (&due, at), &mut kept).await?;
             self.mended = difference(&self.mended, &due);
             let part = union(watched().chain([&expected]));
             self.take((position, &step, &expects), &mut engine, [&part, &expected]);
+            // The step's own tables may be where a lapse begins.
+            if self.excuses.lapses.iter().any(|it| it.since == position) {
+                kept.note(&engine, position, &self.excuses.lapses);
+            }
             watch = Watch::new(&self.excuses, &engine);
         }
         Ok(())

@@ -117,6 +117,14 @@ impl Moves {
             .map(|it| &it.0.matching)
     }
 
+    /// Whether a default route has moved, or a filter for all destinations.
+    pub fn are_broad(&self) -> bool {
+        let only_defaults =
+            |it: &RouteMove| it.before.iter().chain(&it.after).all(|it| it.prefix.length() == 0);
+        self.routes.iter().any(only_defaults)
+            || self.matches().any(|it| it.dst.is_none_or(|dst| dst.enclosing().length() == 0))
+    }
+
     pub fn destinations(&self, network: &Network) -> Scope {
         let filtered = self.matches().flat_map(|it| destinations(it, network).ranges().to_vec());
         self.routes.iter().map(|it| it.range).chain(filtered).collect()

@@ -28,6 +28,8 @@ struct Past {
     unseen: Vec<Unseen>,
     /// What each step moved that brought a black hole or a loop.
     harmed: Vec<Scope>,
+    /// The broad ones share one audit, since each would take as long as the shard's.
+    widely_harmed: Scope,
     /// What a switch has come to claim, and what it had claimed before but lost for a while.
     gained: RangeMap<Arc<Moment>>,
     interrupted: RangeMap<()>,
@@ -102,6 +104,7 @@ pub(super) async fn sweep(
         fenced: &fenced,
         gains: &gains,
         harmed: &past.harmed,
+        widely_harmed: &past.widely_harmed,
         watches: &sweep.watches,
         waivers: &sweep.waivers,
         excuses: &[],
@@ -217,7 +220,12 @@ impl Past {
             past.note_moves(&occasion.moment, &moves);
             let is_harmful = sweep.verdicts.is_harmful(position);
             past.nominations.note(&occasion, &moves, is_harmful);
-            past.harmed.extend(is_harmful.then(|| moves.destinations(occasion.network)));
+            match is_harmful.then(|| moves.destinations(occasion.network)) {
+                Some(own) if moves.are_broad() => {
+                    past.widely_harmed = union([&past.widely_harmed, &own])
+                }
+                own => past.harmed.extend(own),
+            }
             unseen::follow(&mut past.unseen, (position, step), occasion.network);
             switches.declare(step);
         }
