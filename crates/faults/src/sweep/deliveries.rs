@@ -473,8 +473,13 @@ pub(super) fn with_a_loss(engine: &Engine, part: &Scope) -> Scope {
         return Scope::default();
     }
     let mut wanting = engine.fork();
-    stand_in::want_all(&mut wanting, part);
-    wanting.classes_with_a_loss(part)
+    let sure = wanting.classes_lost_by_dead_switches(part);
+    let rest = &difference(part, &sure);
+    if is_empty(rest) {
+        return sure;
+    }
+    stand_in::want_all(&mut wanting, rest);
+    union([&sure, &wanting.classes_with_a_loss(rest)])
 }
 
 /// Holds every destination for which one of the faults is a black hole or a loop.
