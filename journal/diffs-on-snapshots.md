@@ -45,6 +45,7 @@ The first two changes weren't timed apart. The allowance was halved after these 
 
 ## What is left
 
+- **T14 is still missed.** [Two full-size runs](sweeps-by-last-hops.md#at-full-size) didn't end in time.
 - A diff still costs by the classes that it walks, and not by what differs. Counting all that a wide deny touches would need the sweep to say whether an ACL passes anything.
 - A single header can't tell whether all of a prefix shifts, so `partly` is true for such examples.
 - Traces of past cuts, and of networks that agents feed, still read every filter on the leader.

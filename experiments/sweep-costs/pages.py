@@ -40,7 +40,9 @@ class Webhook(http.server.BaseHTTPRequestHandler):
 
 
 def run(*args: str) -> str:
-    return subprocess.run([hopcheck, *args, *server], capture_output=True, text=True).stdout
+    return subprocess.run(
+        [hopcheck, *args, *server], capture_output=True, text=True, check=False
+    ).stdout
 
 
 def sample(session: int, threads: dict[str, list]) -> None:
