@@ -150,11 +150,13 @@ fn named(plane: &Plane) -> impl Iterator<Item = (Dest, Match)> {
         delta.routes.iter().map(|it| (it.dest, Match::ANY)).collect(),
         exits.map(|it| (it, Match::ANY)).collect(),
     ];
+    let is_few_classes =
+        |dest: Dest| !dest.is_root() && tables.layers.has_fewer_inside(dest, PROBES);
     let mut all = Vec::new();
     for mut own in sorts {
         own.sort_unstable_by_key(|it| (it.0.is_host(), *it));
         own.dedup();
-        own.retain(|it| it.0.prefix.length() > BROAD_LENGTH);
+        own.retain(|it| it.0.prefix.length() > BROAD_LENGTH || is_few_classes(it.0));
         all.extend(own.into_iter().enumerate());
     }
     all.sort_by_key(|it| it.0);
