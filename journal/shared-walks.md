@@ -57,3 +57,4 @@ Detours round a switch first asked a way round only of the neighbours that send 
 The sender's own argument walks the network as it is after the step, and counts on the switch losing no delivery. Every older argument shows that, and this one doesn't. Senders on either side now count, as they did in the first draft, which we had "simplified".
 
 It was on the main branch for a quarter of an hour. The reader and 170,000 random steps had missed it. We found it while arguing the next shortcut, by asking what the *other* arguments take from this one. The case is `beside-lost-sender`.
+`experiments/operators/planes.py` writes fabrics with such steps. With the bug planted, 51,000 of their variations still missed it, so random comparison is weak evidence for how arguments fit together.
