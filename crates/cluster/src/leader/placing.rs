@@ -231,7 +231,8 @@ impl Leader {
 
     /// A narrower footprint than the step's own, if there is one. Call it for every step, in order.
     fn narrow(&mut self, placed: &Placed) -> Option<Footprint> {
-        self.filters.narrow(placed.position, &placed.step).filter(|_| self.targets.is_empty())
+        let vrfs = self.network.vrf_slots();
+        self.filters.narrow(placed.position, &placed.step, vrfs).filter(|_| self.targets.is_empty())
     }
 
     fn commit_steps(&mut self, through: Position) {
