@@ -28,7 +28,7 @@ Each met some 400 marks that differ only in their switches. They were tested, so
 | `bad-default` | 9.7 | 6.9 |
 
 A calm day takes about 3. We weighed a forward walk that would ignore the marks, and a store that keeps them together. The first is a new argument that reads as many switches. The second must follow islands and owners.
-Code that replaces a mark must not replace a run, or sites vanish: `join_summaries` and `join_crowds` pass over them.
+Code that replaces a mark must not replace a run, or sites vanish: `join_summaries` and `join_crowds` pass over them. No case fails if marks of different lengths share a run.
 
 ## An unmodelled rule
 
@@ -44,7 +44,7 @@ Together they took the broad steps from 1.4 cores at scale 0.15 to 0.14 at 0.1, 
 Each of `bad-acl`'s own steps takes 0.1 to 0.7 s at scale 0.15, and they come at 100 a second. A safe one needs about 1,000 blocks, each of which goes upstream through a pod or all racks.
 
 - **Wrong guess:** that the blocks are prefixes whose routes repeat the class around them. [Letting those pass](../experiments/deny-edits/README.md) changed nothing.
-- Large layers that share a block took the steps from about 13 cores to 10.
+- That hour's work on the sweep and the search took the steps from about 13 cores to 10.
 - A local argument would give each upstream switch the claim "it sends elsewhere, or also to a sure denial". For a lifted deny, each host that has a route at a marked switch must still be read, so we estimate a factor of four, where twenty is needed. It wasn't built. The trial's atlas avoids that, by an index of each action's regions.
 
 ## Filters that name no VRF

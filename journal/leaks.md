@@ -28,7 +28,7 @@ A suspect inside a longer route of the leaking switch no longer lists the lookup
 So routine broad steps end, and **about as many steps are too complex as before,** over a longer stretch. Those are the wave's broad faults and their repairs, wide denies, and the leak itself.
 There a changed state really gains an end in every class. Yet the leaked packets seldom come to that state, and mostly one kind is already shown. The cure is to compare the lookup's own state by lanes, and not the changed ones.
 
-Sixteen planted bugs in 100 s of variations each: one was caught. Cases written from the argument caught twelve, and five conditions are argued to be redundant. **No case fails** without the bounds, or with a floor.
+Of 24 bugs planted here, in the sweep for gains and in runs, 100 s of variations each caught two. Cases written from the arguments catch twelve, and six conditions are argued to be redundant. **No case fails** without the bounds, or with a floor.
 
 ## The load: designs, none built
 
