@@ -206,7 +206,7 @@ fn the_last_shard_takes_filters_for_any_vrf_only_when_one_is_added() {
 }
 
 #[test]
-fn filters_that_it_took_for_a_vrf_that_was_turned_down_stay_up_to_date() {
+fn a_vrf_that_was_turned_down_leaves_it_no_stale_filters() {
     for fails_over in [false, true] {
         let (mut world, _) = start(1, &THREE, Some(3));
         let turn = |port| {
