@@ -3,6 +3,7 @@
 //! Paths fan out, and longer prefixes lead everywhere, so a change far from a fault is best shown to be
 //! so by the few nodes that lead to the fault.
 
+use hopcheck_model::SwitchId;
 use hopcheck_tables::Side;
 use smallvec::SmallVec;
 
@@ -23,6 +24,29 @@ const MOST_SITES_TO_CLEAR: usize = 64;
 /// The regions that have been sought, by their side and their sites' kinds.
 pub(crate) type Regions = SmallVec<[(Side, Kinds, Option<Region>); 2]>;
 
+/// Spaces out the tries at a region that has been too large for a step's last few cubes, which are alike.
+#[derive(Default)]
+pub(crate) struct Backoff {
+    /// The region's first site.
+    site: Option<SwitchId>,
+    failures: u32,
+    skips: u32,
+}
+
+impl Backoff {
+    fn is_due(&mut self, site: Option<SwitchId>) -> bool {
+        if self.site != site {
+            *self = Self { site, ..Self::default() };
+        }
+        self.skips.checked_sub(1).inspect(|&left| self.skips = left).is_none()
+    }
+
+    fn note(&mut self, has_failed: bool) {
+        self.failures = if has_failed { self.failures + 1 } else { 0 };
+        self.skips = self.failures.saturating_pow(2);
+    }
+}
+
 impl Examiner<'_, '_> {
     /// The place of the region of all that lead to a site of these kinds, if it is small.
     pub(crate) fn region(&mut self, side: Side, kinds: Kinds) -> Option<usize> {
@@ -42,13 +66,14 @@ impl Examiner<'_, '_> {
         let known = self.regions.iter().position(|it| (it.0, it.1) == (side, kinds));
         let place = known.unwrap_or_else(|| {
             let most = self.given.scaled(MOST_LINKS_BEHIND[usize::from(self.given.is_broad)]);
+            let first = sites.clone().next().map(|it| it.switch);
             let is_worth_a_try = sites.clone().count() * 16 <= most
-                && (self.given.is_broad || self.reach.store.large_regions.is_due());
+                && (self.given.is_broad || self.reach.graph.store.large_regions.is_due(first));
             let region = is_worth_a_try.then(|| {
                 let seeds = sites.flat_map(|site| self.reach.graph.nodes_at(site.switch));
                 let seeds: SmallVec<[NodeId; 8]> = seeds.collect();
                 let region = Region::before(self.reach, side, &seeds, most);
-                self.reach.store.large_regions.note(region.is_none());
+                self.reach.graph.store.large_regions.note(region.is_none());
                 region
             });
             self.regions.push((side, kinds, region.flatten()));
