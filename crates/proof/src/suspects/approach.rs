@@ -2,11 +2,10 @@
 
 use foldhash::{HashMap, HashSet};
 use hopcheck_model::{Stage, SwitchId};
-use hopcheck_tables::{Cube, Dest, PortId, PortMask, Probe, Shelf, Side, Switch};
+use hopcheck_tables::{Cube, Dest, PortId, Probe, Shelf, Side, Switch};
 
 use super::Sifter;
 use super::rewritten::outermost;
-use crate::rewrites::Rule;
 
 /// So many longer routes count as one link towards the limit.
 const ROUTES_PER_LINK: usize = 8;
@@ -45,7 +44,7 @@ impl Sifter<'_> {
                 let (switch, route) =
                     (tables.switch(peer), tables.longest(Side::After, &chain, peer));
                 if route.is_some_and(|it| switch.actions.get(it.1).ports.has(port))
-                    || steered_ports(switch, &probe).has(port)
+                    || steers(switch, &probe, port)
                 {
                     switches.insert(peer);
                     open.push(peer);
@@ -65,32 +64,6 @@ impl Sifter<'_> {
         Some(Approach { switches, parts: outermost(parts) })
     }
 
-    /// Whether one class's headers may go from some switches' routes to a changed switch. Where the whole network
-    /// lies upstream of the change, little lies downstream of one rule. `None` if the cube has longer prefixes, or
-    /// may be rewritten again.
-    pub(super) fn leads_to_the_change(&self, from: &[Rule], cube: &Cube) -> Option<bool> {
-        let (tables, dest) = (self.tables, cube.dest()?);
-        let (over, probe) = (tables.layers.over(dest), Probe::from(*cube));
-        let is_one_class = tables.layers.count_inside(dest, over, 1) == 0;
-        (is_one_class && !self.proof.marks.rewrites.carries(cube) && !tables.delta.edited)
-            .then_some(())?;
-        let (chain, mut open) =
-            (tables.layers.chain(over), Vec::from_iter(from.iter().map(|it| it.switch)));
-        let mut seen = HashSet::from_iter(open.iter().copied());
-        while let Some(id) = open.pop() {
-            let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(Side::After));
-            if switch.is_touched || !self.effort.spend(2) {
-                return Some(true);
-            }
-            let route = tables.longest(Side::After, &chain, id);
-            let mut ports = steered_ports(switch, &probe);
-            route.inspect(|it| ports = ports.or(&switch.actions.get(it.1).ports));
-            let links = ports.and(&wiring.links);
-            open.extend(links.iter().map(|it| wiring.peer(it).0).filter(|&it| seen.insert(it)));
-        }
-        Some(false)
-    }
-
     fn routes_by(&self, switch: SwitchId, port: PortId) -> Option<Vec<Dest>> {
         let actions = self.tables.switch(switch).actions.iter();
         let actions = Vec::from_iter(actions.filter(|it| it.1.ports.has(port)));
@@ -101,17 +74,17 @@ impl Sifter<'_> {
     }
 }
 
-/// The ports that a filter may send some of a cube to.
-fn steered_ports(switch: &Switch, probe: &Probe) -> PortMask {
-    let (filters, mut ports) = (&switch.filters, PortMask::NONE);
+/// Whether a filter may send some of a cube to a port.
+fn steers(switch: &Switch, probe: &Probe, port: PortId) -> bool {
+    let (filters, mut sends) = (&switch.filters, false);
     for shelf in
         [Shelf::Steer, Shelf::Closed].into_iter().filter(|&it| filters.count(Stage::In, it) > 0)
     {
         for list in filters.lists(Stage::In) {
             filters.overlapping((list, shelf), probe, |slot, _| {
-                ports = ports.or(&switch.actions.get(filters.entry(slot).action).ports);
+                sends |= switch.actions.get(filters.entry(slot).action).ports.has(port);
             });
         }
     }
-    ports
+    sends
 }
