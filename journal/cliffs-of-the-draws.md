@@ -36,7 +36,8 @@ These alter only the order or the amount of work.
 | The argument isn't carried on along a closed flow, which only ends at its last filter | |
 | A switch's nodes share their rule, and a hub's links aren't each looked up | |
 | One path is tried before the region round a site, and a region that keeps being too large is tried less often. The sweep names a fenced ACL by its entries | With the fourth row below, 31016's step 36705 went from 1,048 ms to 373. We didn't part them |
-| A step of a few classes isn't first sampled for a black hole | NARROWGAIN |
+| A step of a few classes isn't first sampled for a black hole | 47010's narrow routes: 1,300 µs to 580 on average |
+| Beside unmodelled rules that no rewrite meets, a step's preimages aren't worked out | 47009's groups: 92 µs to 41 on average |
 
 These rest on an argument, which is in each module's header or beside the function.
 
