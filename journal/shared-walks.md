@@ -1,11 +1,27 @@
 # Shared walks: a lost pod, a plane and reboots at full size
 
 This follows [incidents by action](incidents-by-action.md). A model wrote the code, and another model read the new arguments, on paper only.
-**A pod's and the reboots' steps are no longer too complex, and a pod's cost a thirtieth. A plane is still far from its target.**
+**Only a lost spine meets the target of 1 s for an incident's own changes.** A pod is far cheaper on the seed that we tuned to, and still misses on a fresh one. A plane and reboots miss by far.
+
+## On a cluster
+
+`hopcheck bench larkspur --seed N --incident X --recheck 0 --patience-s 10`, at full size, on a quiet 32-core machine. These are single runs, with this session's other work in them, above all [the line's](the-line-in-an-incident.md).
+No answer contradicted its label, and none was decided again from scratch. Over a third of an incident's labels are open. "Before" is from last session's runs.
+
+| | seed | the wave's p99, ms | own p50, ms | own p99, ms | unanswered | before |
+|---|---|---|---|---|---|---|
+| `reboots` | 15105 | 2,558 | Endless | Endless | 2,683 | 4,650 ms; 1,792 |
+| `plane` | 15103 | 1,920 | 16,448 | Endless | 5,204 | 4,931 ms; 5,584 |
+| `pod` | 16842, fresh | 1,422 | 884 | Endless | 798 | |
+| `pod` | 15102, tuned to | 106 | 83 | 8,440 | 15 | Endless; 39,663 |
+| `spine` | 16841, fresh | 44 | 142 | 650 | 0 | |
+| Calm | 16843, fresh | 10.3 | | | 0 | 11.7 ms on another seed |
+
+**The reboots left more unanswered than before, and on seed 16842 one verifier took 10.5 GiB,** against 2 on a calm day. We traced neither, so this work may be their cause. All tuning was on one seed, and in at most three of its shards.
 
 ## How we knew
 
-All figures are CPU time on one thread, for `larkspur` at full size on seed 15102, in two or three of 15 shards, on a machine with a load of 60 to 100. Runs are single, so a factor of 1.3 means nothing.
+All figures below are CPU time on one thread, for `larkspur` at full size on seed 15102, in two or three of 15 shards, on a machine with a load of 60 to 100. Runs are single, so a factor of 1.3 means nothing.
 They come from `replay` with a cache of each shard's base, which takes a load from 75 s to 6: see [experiments/shared-walks](../experiments/shared-walks/README.md). A trace of each argument, block and search found every cause below. Profiles were flat, and found none.
 
 **Neither the descent nor the guard on odd exits had made the pod worse.** We didn't run older commits, but the trace shows two other causes.
@@ -30,6 +46,30 @@ Medians for the sort of step that it was for, in the pod's two largest shards. C
 | Wide touches, and losses at entries, are joined. Small suspects are swept as one | `reboots`: a rack learns its ACL, at worst | 11.7 s, too complex | 1.9 s |
 | | It is cleared, at worst | 1.9 s | 0.3 s, nearly all in order |
 | | It learns its routes, at worst | 1.1 s | 0.2 s |
+
+## Costs beside their floors
+
+For two shards together, on nearly the last build. Floors are estimates, of the routes or marks that a step must look at.
+
+| step | median | longest seen | floor | what bounds it |
+|---|---|---|---|---|
+| `pod`: a spine's port goes down | 36 ms | 362 ms | 0.2 ms | A broad fault of the wave makes every class suspect |
+| It comes up | 23 ms | 76 ms | 0.2 ms | An argument for each host that still has a mark |
+| A spine withdraws the pod | 50 ms | 2.6 s | 0.3 ms | Each of the pod's prefixes is argued anew. The longest was a brief search that overran its work. That is mended, and not timed again |
+| It gets it back | 33 ms | 218 ms | 0.3 ms | The same. The first and last spine of a plane have no way round, and took up to 0.6 s |
+| `plane`: a rack's port goes down | 1.7 ms | 35 ms | 0.2 ms | Sifting the standing marks, once another shard has shown a black hole. Without that, 80 ms to list every route at the dead switches |
+| It comes up | 10 ms | 149 ms | 0.2 ms | Not profiled with the witness at hand |
+| `spine`: an aggregation switch's port | 11 to 15 ms, before this work | Under 100 ms | 1 ms | One argument for each standing mark |
+| The backbone, 600 routers, four shards: a core router reconverges | 2.9 ms | 68 ms | 0.5 ms | Sifting each moved prefix. **Nothing was built for it.** It had 4.9 and 100 ms earlier, which is near the noise |
+
+In all, the pod's two shards went from 381 cores to between 4 and 8, the plane's from 89 to 32, and the reboots' from 4.4 to 0.7. Those runs sampled the broad steps, and only the reboots' first one judged the narrow.
+
+## What is left
+
+1. Trace `reboots` on seed 15105, and `pod` on 16842.
+2. **A plane** brings up to 19,000 steps to each shard within a second, so 1 s allows each about 0.1 ms. A list of the layers in which each switch has a label would spare the 80 ms. The rest needs shards to skip steps together.
+3. Beside the pod's loop, a new uplink, a deleted wide deny or a host's route still takes 2 to 8 s, in the search.
+4. The backbone. One suspect for all of a step's prefixes would, on paper, cost about what sifting each does.
 
 ## What lost, and wrong guesses
 
