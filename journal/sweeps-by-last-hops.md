@@ -61,4 +61,4 @@ A quiet 32-core machine, b07a839d, single runs. `experiments/sweep-costs/pages.p
 ## Checks that are owed
 
 The conditions in `altered.rs` and `audit/last_hops.rs` have no kept case that fails without each, and the comparer's soak wasn't run. They decide no verdict, but a mistake could lose a page.
-A second model read both, before `neighbours_send_all` came. Nobody has read that, or `classes_lost_by_dead_switches`. The paging tests pass, on the judge's usual seeds only.
+A second model read both, before `neighbours_send_all` came. Nobody has read that, or `classes_lost_by_dead_switches`. The paging tests pass, and so did 720 fresh histories of the judge: seeds 510,000 to 510,119, in six mixes.
