@@ -20,21 +20,21 @@ until "$hopcheck" status 2>/dev/null | grep -q '^Position [1-9]'; do
     kill -0 $bench 2>/dev/null || { cat "$out/bench"; exit 2; }
     sleep 0.2
 done
+echo "The wave began after $SECONDS s."
 start=$(date +%s%3N)
 since() { echo "$(($(date +%s%3N) - start)) ms"; }
 if [ "$2" = whatif ]; then
     sleep 3
     start=$(date +%s%3N)
-    "$hopcheck" whatif --each link --each switch 2>&1 | tail -2 >"$out/own"
-    echo "what-if: $(since)" >>"$out/own"
+    "$hopcheck" whatif --each link --each switch 2>&1 | tail -2
+    echo "what-if: $(since)"
 else
     while kill -0 $bench 2>/dev/null; do
         row=$("$hopcheck" status 2>/dev/null | head -1 | sed 's/, since [^(]*/ /')
-        [ "$row" = "${last:-}" ] || echo "$(since): $row" >>"$out/own"
+        [ "$row" = "${last:-}" ] || echo "$(since): $row"
         last=$row
         sleep 0.3
     done
 fi
 wait $bench
 grep -iE 'p99|wrong|unanswered|missing' "$out/bench" | cut -c1-160 | head -6
-cut -c1-170 "$out/own" | head -9
