@@ -45,6 +45,11 @@ A wait over 10 s would gather them, and would put every page off by as much. We 
 `experiments/live-fabric/operators.py` has three leaves and two spines with FRR, agents, TLS and a real Alertmanager. A dead rack, a half-finished undrain and a typo in a prefix list each brought one notification, and a drain under a maintenance window none.
 The first run showed that drain as paging, though no alert fired, so what a window holds back now counts as expected. It also had a second notification before the typo: the script's own new default routes made an inconsistency for the links' addresses, which it now waives.
 
+## At full size
+
+`scripts/measure-operators.sh BINARY pod 3302`, once, on 16 cores of a busy machine: the pod died 3 s into the wave, and was the first row of `status` at 4.1 s, with its 56 switches and 240 entries. It had no labels.
+It was back at 7 s, before its subnets had been counted or any fault tracked. So the count's time, and the grouping of a pod's faults and alerts, are unchecked at that size.
+
 ## Left
 
 - Incidents aren't listed for files, which have no times.

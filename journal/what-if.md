@@ -22,6 +22,9 @@ Those routes are now left out of the hash. Each is held against the group's grap
 
 On one thread of an unoptimised build, a tenth of full size then had 10,221 groups, and took 107 s on a busy machine.
 
+**Full size has no figure.** One run of `scripts/measure-operators.sh BINARY whatif`, on 16 cores of a busy machine, met our limit of 150 s for load and wave together, and had printed nothing. So neither the two minutes nor the wave's 100 ms is shown.
+The profile at a tenth is flat, with building the graphs on top. The one later change, which bears a screening out from three entries first, wasn't timed by itself.
+
 ## How it was checked
 
 `crates/compare/tests/whatif.rs` really shuts each failure's ports in the from-scratch checker, on 550 seeded networks with filters, tunnels and faults. Each witness must show its outcome, no sampled header may show a graver one, and three shards must agree with one.
