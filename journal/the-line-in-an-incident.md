@@ -44,6 +44,24 @@ The first three were built together, so their shares come from the profiles.
 
 With the first three, a cluster's busiest line took 3.9 s of processor time for the pod. That machine was starved five to one, so the run has no p99.
 
+## On a cluster
+
+Full size on 32 cores, in single runs, with all four changes and the same session's cheaper broad steps. So the gains are not these changes' alone. No answer was against its label.
+
+| | seed | the wave's p99, ms | a session earlier | unanswered |
+|---|---|---|---|---|
+| Pod | 15102 | 106 | Endless | 15, where it was 39,663 |
+| Pod | 16842 | 1,400 | | 798. One verifier took 10.5 GiB |
+| Plane | 15103 | 1,900 | 4,931 | 5,204 |
+| Reboots | 15105 | 2,600 | 4,650 | 2,683 |
+| Spine | 16841 | 44 | | 0 |
+| Calm | 16843 | 10.3 | | 0 |
+
+**Seed 15102 is the one that was profiled, and the fresh pod misses by far.** Nobody has traced that one, or found what holds its memory. Start there.
+
+Two runs at a scale of 0.04 on two busy cores had a node killed, without the fourth change: a verifier in a lost plane, and the leader in a lost pod. None of 193 verdicts that were decided again was wrong.
+`watch` trailed by 1.3 and 2.0 s at most. Their backlogs still had 575 and 41 changes 90 s after the wave.
+
 ## What lost
 
 | | |
@@ -63,5 +81,5 @@ With the first three, a cluster's busiest line took 3.9 s of processor time for 
 
 - **The plane still misses.** This seed's 10,358 ports fall within 0.3 s, so each may cost 29 µs, narrow changes included. What is left is spread over marks for small dead actions, ways, islands and copied pages.
 - **A border that reboots** holds a line for 160 to 780 ms, since every class inside its default route is checked again. Most had that exit hidden by a route that goes in the same step. A rack's `clear` takes 10 to 20 ms, and a dozen come at once.
-- **Memory.** In the traced runs the busiest verifier had 2.7 to 4.3 GiB, against about 2.0 on a calm day. Reboots were the one over twice that. Nothing was done about it.
-- A planted loop's time to `watch`, and the p99 after a kill, weren't measured.
+- **Memory.** In the traced runs the busiest verifier had 2.7 to 4.3 GiB, against about 2.0 on a calm day. Of those, only the reboots passed twice that, but see the pod of seed 16842. Nothing was done about it.
+- A planted loop's time to `watch`, the p99 after a kill, and how long a backlog takes weren't measured at full size.
