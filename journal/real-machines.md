@@ -21,12 +21,15 @@ Three log nodes of 4 cores, four verifiers of 6 and four gateways of 4, on 9cc9a
 | Defaults. The next leader had lost half of its cores to the host | 124 to 471 | 116 to 1,196 | 6,885 to 15,691 | 9 | 7 |
 | Idle cores kept spinning | 133 to 286 | 143 to 733 | 1,080 to 4,141 | 0 | 6 |
 | Three threads for each gateway, in place of one | 133 to 1,579 | 1,134 to 8,499 | 1,814 to 5,280 | 16 | 11 |
+| Defaults on d6143524, which has [rounds](rounds.md), on other machines | 98 to 362 | 131 to 620 | 1,746 to 3,134 | 22 | 5 |
 
 All 600,708 changes were answered in each, with no wrong label, phantom or missed fault. But the target is missed by far, so we didn't borrow 1,000 machines: 50 had answered the question.
 
 - **The leader is nearly full at 20,000 timed changes a second,** and its cost goes by messages. Each gateway thread sent progress every millisecond. With 4 such threads the leader's was 45% busy, and with 12, 70 to 82%.
   Our first guess was that a gateway's one thread was the bound. More made it worse.
-- **A leader that has lost its cores stays leader,** though a follower could keep up.
+  Gateways now gather progress for 3 ms when the leader is busy. The last row's leader was still 52% busy, so we can't show that this helped.
+- **A leader that had lost its cores stayed leader,** though a follower could keep up. It now [hands over](gray-failures.md). But the host took most from whichever machine led, so a handover may only move the trouble. The last row had one, during the load.
+- **After the leader's death, acknowledgements stay seconds behind** in all four runs, while its successor's thread is only about half busy. That is untraced, and comes first.
 - **After a failover, rewinds take minutes.** They kept half of each verifier's cores busy for over a minute after the wave, and thousands of steps were given up as crowded. The oldest case was then 174 and 251 s old.
   We first blamed the sweeps for those cores. Call graphs from one machine show 93% of the pool in reviews: two thirds in rewinds, and the rest in weighing alarms. The largest part is `Engine::weigh`, which walks class by class.
 - Keeping idle cores spinning hid the hosts' slow wake-ups on some machines, and cost others their share of the host.
@@ -44,3 +47,22 @@ It checked 104,393 positions, 30,493 witnesses and 67,576 owed verdicts. Afterwa
 
 **A lost site.** `larkspur` at scale 0.25 ran 10,000 changes a second, and the leader's site was cut off for 3 s. The p99 was 69 to 209 ms in calm seconds, and 611 in the second of the cut. It came to 1,302 for four seconds after the site was back. All answers were right.
 The median was 54 ms even at 100 changes a second. We put that down to five round trips of 5 to 8 ms, and the hosts' slow wake-ups, but didn't trace it.
+
+## 3. More verifier machines, and five regions: no
+
+Three log nodes of 8 cores, six machines of 8 that each had a gateway and a share of the switches, and verifiers of 2 cores. The build was an uncommitted one between aaf69095 and 6bfdcd8a, with rounds.
+`experiments/many-machines` played `larkspur` at scale 0.25, with 20 broad changes a second and a connection for each switch. Each rate lasted 8 s, after 16 s at the lowest. No answer differed from its label.
+
+| changes a second | p99 in ms: 4 verifiers | 32 | 32, on a leader that lost half of its cores |
+|---|---|---|---|
+| 20,000 | 129, 238 | 101, 189 | 461, 456 |
+| 40,000 | Endless | 169 | 425 |
+| 60,000 | | 203 | 524 |
+| 90,000 | | 291 | 509 |
+| 135,000 | | 4,282 | 3,302 |
+
+No rate kept 100 ms. Eight times the verifiers kept up with two to five times the rate, and were then a third busy at most, of the two that we looked at. The waits came before the acknowledgement, and the leader's machine lost 2 to 4 of its 8 cores to its host.
+So this finds the leader's limit on bad machines, and not the bound of what every shard copies. On better machines, 32 verifiers once held [259,000 to 311,000](five-regions.md#a-third-time). We didn't run that build here, so a regression isn't ruled out.
+
+**Five regions** on the 32 verifiers loaded 241 million rules in 202 s, and then **didn't keep up with even 20,000 changes a second:** 21% of the first 8 s had no answer. The two verifiers that we looked at were full.
+They were also running an audit and a sweep, which our polling of `status` probably started. The last test had 72 cores in machines of 6, and a p99 of 21 to 66 ms at this rate. This one had 64 in machines of 2. Repeat it on the earlier layout before blaming the engine.
