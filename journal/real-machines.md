@@ -45,8 +45,9 @@ Five log nodes of 3 cores, in sites of two, two and one. Each site had a verifie
 
 It checked 104,393 positions, 30,493 witnesses and 67,576 owed verdicts. Afterwards a full `faults` didn't return within eight minutes, on an idle cluster of 960 rules, nor under a new leader. One sweep of the whole history was running.
 
-[Its reviews of lapses](sweeps-by-last-hops.md) each read the tables from a log node four times, and were moved to snapshots. **That wasn't enough.** With the same seed and faults on an unoptimised build of 5d737f19, `faults` still hadn't returned four minutes after the load.
-One shard's sweep had ended by then. The other was 10 to 15% busy and waited for a log node, in `lapses::net_change`. That is the way that is left when `KeptTables` lacks a cut or the tables have premises, and we don't know which it was.
+[Its reviews of lapses](sweeps-by-last-hops.md) each read the tables from a log node four times, and were moved to snapshots. **That wasn't enough.** With the same seed and faults on an unoptimised build of 5d737f19, `OnlyTime` broke in the same four ways, and `faults` still hadn't returned seven minutes after the load. Every other promise held, on 104,164 positions.
+One shard's sweep took about four minutes. The other was 10 to 15% busy and waited for a log node, in `lapses::net_change`. That network has no premises, so `KeptTables` lacked the lapse's cut: the lapse was from an earlier sweep, or was the oldest of over 64.
+By reading, a cut that has once been read from the log should be kept too, and the one to drop is the least recently used. Neither was tried.
 
 **A lost site.** `larkspur` at scale 0.25 ran 10,000 changes a second, and the leader's site was cut off for 3 s. The p99 was 69 to 209 ms in calm seconds, and 611 in the second of the cut. It came to 1,302 for four seconds after the site was back. All answers were right.
 The median was 54 ms even at 100 changes a second. We put that down to five round trips of 5 to 8 ms, and the hosts' slow wake-ups, but didn't trace it.

@@ -18,8 +18,8 @@ The pager demanded that an alert name a withdrawn prefix exactly, but alerts oft
 | The same with a rack | 98% had none, from the first second on | None seen |
 | That rack, with no engineers, dry runs or watchers | p50 54 ms, p99 300 ms. Gated changes had a median of 11 s | 14.1 s |
 
-So **the day misses its target by far.** The last two mends below came after these runs, and **weren't measured at full size.**
-With them, a debug build at a tenth of the size and 4,000 changes a second, on busy cores, left 5% of ungated reports unanswered through a lost rack, and no audit or diff ended.
+So **the day misses its target by far.** The last two mends below came after these runs. With them, on a01a8677, a day of 30 s still left 62% of ungated reports unanswered, and 65% with a rack in place of the pod. So the pod isn't the cause.
+A debug build at a tenth of the size and 4,000 changes a second, on busy cores, left 5% of ungated reports unanswered through a lost rack, and no audit or diff ended.
 
 1. **A reservation doubled for as long as a shard lagged,** and held every timed report meanwhile.
 2. **The one that waits for the log never lapsed** if only walks then joined the line. A test has that scene.

@@ -5,8 +5,9 @@ The round grows the system, and has four sessions. All helpers and testers are m
 
 ## Session 3 of 4 (2027-01-10): incidents, operators, sites, and real machines
 
-Issue 70's incidents and what-if are built, and so are sites and gray failures. Five incidents now leave the wave within 100 ms. **The pod, the plane, reboots, the leak, the real day and every speed target on real machines are still missed.**
+Issue 70's incidents and what-if are built, and so are sites and gray failures. Eight of the twelve incidents now leave the wave within 100 ms, and three of five fresh draws do. **The pod, the plane, reboots, the leak, the real day and every speed target on real machines are still missed.**
 [The manual](../docs/performance.md#this-release) has the figures. They are single runs, checked against labels, and none was alternated with an older build.
+The day, the draws, `mesh`, the shapes but for `campus` and `dragonfly`, and `rack`, `bad-deploy`, `cables` and `leak` ran on a01a8677, with seeds 16901 to 16920. The others are from their owners' builds, as their journal files say.
 
 | work | design | state |
 |---|---|---|
@@ -18,7 +19,7 @@ Issue 70's incidents and what-if are built, and so are sites and gray failures. 
 | The path | [rounds](rounds.md), [the-real-day](the-real-day.md) | A tenth gated has 85 ms. No gain in the rate |
 | Sites | [gray-failures](gray-failures.md) | A gray leader is left in 0.8 to 1.9 s |
 | Operators | [incidents](incidents.md), [what-if](what-if.md), [other-vendors](other-vendors.md) | What-if agrees with 12 real shuts. SuzieQ's 46 million routes take 270 s and 5.3 GiB. Owners still cost 22% |
-| Real machines | [real-machines](real-machines.md) | Nothing was lost or wrong. `OnlyTime` broke. They took about 100 core-hours |
+| Real machines | [real-machines](real-machines.md) | Nothing was lost or wrong. `OnlyTime` broke. They took about 102 core-hours |
 
 The branch with session 2's quick walk was lost with its machine, so that design is in no commit. A profile since shows that the search's steps aren't slow: it made walks that decided nothing.
 
@@ -30,7 +31,7 @@ Session 4 merges no features after minute 80, and checks the release.
 2. **Read and soak the new shortcuts.** One of them missed a cut-off, and was on main for 15 minutes. Its author found that by reading it again, and neither its reader nor 1.4 million random steps did.
    Nobody else has read `neighbours_send_all`, `classes_lost_by_dead_switches`, what-if's `narrowed.rs`, or the two deleted conditions about dead actions and closed flows, but for the lead's quick look at most. The sweeps' and what-if's have no planted guards.
 3. **The real day,** which is the headline. Then the seconds of waiting after a failover on real machines, and the rewinds that follow it.
-4. One verifier took 10.5 GiB on `pod` 16842, and `acl-tiers` 33106 took 11 s. Neither is traced.
+4. One verifier took 10.5 GiB on `pod` 16842, which is untraced. `acl-tiers` 33106 went from 11 s to 1 s. What-if hadn't ended after 128 s at full size, and `scripts/measure-operators.sh` exits with 0 when it fails.
 5. Issue 72: the independent record after the last fixes, the scoreboard in turn with 97d9c272, the manual (now about 55,000 words, for 35,000), and the layout.
 
 ### Checks that are owed

@@ -22,7 +22,7 @@ Those routes are now left out of the hash. Each is held against the group's grap
 
 On one thread of an unoptimised build, a tenth of full size then had 10,221 groups, and took 107 s on a busy machine.
 
-**Full size has no figure.** One run of `scripts/measure-operators.sh BINARY whatif`, on 16 cores of a busy machine, met our limit of 150 s for load and wave together, and had printed nothing. So neither the two minutes nor the wave's 100 ms is shown.
+**Full size misses the two minutes.** In one run of `scripts/measure-operators.sh BINARY whatif` on 32 quiet cores (a01a8677, seed 16918), it had not ended after 128 s, when the wave's cluster stopped. The wave's worst second had a p99 of 31 ms meanwhile.
 The profile at a tenth is flat, with building the graphs on top. The one later change, which bears a screening out from three entries first, wasn't timed by itself.
 
 ## How it was checked
