@@ -34,6 +34,13 @@ Session 4 merges no features after minute 80, and checks the release.
 4. One verifier took 10.5 GiB on `pod` 16842, which is untraced. `acl-tiers` 33106 went from 11 s to 1 s. What-if hadn't ended after 128 s at full size, and `scripts/measure-operators.sh` exits with 0 when it fails.
 5. Issue 72: the independent record after the last fixes, the scoreboard in turn with 97d9c272, the manual (now about 55,000 words, for 35,000), and the layout.
 
+### What the last runs found
+
+**A fork's re-proof could go on for ever,** but for its second by the clock. It ran while any layer was due, and seed 6 of `nor_if_replicas_that_are_behind_park_steps_untried`, whose clock stands still, hung there in CI.
+It now takes no more rounds than layers were due at first. The test is unchanged. We didn't trace which layers keep making each other due, or time the bound at full size.
+
+The last soaks agreed on 1.4 million steps of 7b9c8282, and on 0.8 million of da6b5cb5.
+
 ### Checks that are owed
 
 - [changed-tests](changed-tests.md) has the rulings on session 2's altered tests. Four of them had asked less, and are strict again. Nobody has read the tests that owners altered then, or the restored bound of `installs/random.rs`.

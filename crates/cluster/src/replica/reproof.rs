@@ -70,7 +70,7 @@ impl Reproof {
                 self.start(engine.fork().into(), clock(), move |fork| {
                     let began = clock();
                     fork.set_postponing(false);
-                    while fork.reprove() && clock() - began < PROVING {}
+                    fork.reprove(|| clock() - began < PROVING);
                     fork.set_postponing(true);
                 });
             }
