@@ -13,8 +13,6 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [load-and-cleared-changes](load-and-cleared-changes.md), [real-dumps-on-the-new-engine](real-dumps-on-the-new-engine.md): its costs.
 - [audits-by-marks](audits-by-marks.md): an audit searches the proof's marks. Since then: [audits-on-a-bad-day](audits-on-a-bad-day.md), [diffs-of-many-changes](diffs-of-many-changes.md), [sweeps-on-snapshots](sweeps-on-snapshots.md).
 - [broad-steps-beside-outages](broad-steps-beside-outages.md): summaries of marks, and classes that are cleared by precedent. [incidents-by-action](incidents-by-action.md) replaces precedents with arguments near the change, and marks a dead action once.
-- [shared-walks](shared-walks.md): an outage's suspects share one sweep. [filters-in-incidents](filters-in-incidents.md), [leaks](leaks.md): steps beside roll-outs, unmodelled rules and VRF lookups.
-- [cliffs-of-the-draws](cliffs-of-the-draws.md): walks that decide nothing. [what-if](what-if.md): the failure of each link and switch.
 - [hangs-and-slowness](hangs-and-slowness.md): which known stalls are hangs, and memory under churn.
 - [snapshots](snapshots.md): slow steps are checked on copy-on-write snapshots.
 - [many-filters](many-filters.md): what made networks with many ACLs slow, and what still does.
@@ -44,8 +42,6 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [leader-as-hub](leader-as-hub.md): the leader routes every change.
 - [shard-map](shard-map.md): shards move by building new ones beside the old.
 - [off-the-line](off-the-line.md): slow steps and questions run in a pool. [backlogs](backlogs.md): the rest wait as positions, and re-proofs leave the line.
-- [the-line-in-an-incident](the-line-in-an-incident.md): a replica that is behind parks broad steps. [diffs-on-snapshots](diffs-on-snapshots.md): diffs leave the leader.
-- [rounds](rounds.md): cores against waits. [gray-failures](gray-failures.md): a node that stands out from its peers is left.
 - [cost-of-a-step](cost-of-a-step.md): standbys only apply answered steps, and changes beside a standing fault are cleared without a search.
 - [second-judging](second-judging.md): idle verifiers judge a sample of safe steps again.
 - [commit-path](commit-path.md), [leader-cost](leader-cost.md), [high-rates](high-rates.md): what a change costs the leader and the shards.
@@ -73,7 +69,6 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [doubts-and-rewinds](doubts-and-rewinds.md), [no-silent-endings](no-silent-endings.md): suspicions, and how each ends.
 - [spans](spans.md), [waiting-changes](waiting-changes.md): a step has an earliest and a latest time, and a wait alters neither.
 - [stalls-on-the-path](stalls-on-the-path.md): no report waits for a walk, and no message costs a scan.
-- [the-real-day](the-real-day.md): reservations are rationed beside timed reports.
 - [close-changes](close-changes.md), [crowds](crowds.md): every order that the clocks allow, and why no fault is missed.
 - [rewind-costs](rewind-costs.md), [late-findings-on-time](late-findings-on-time.md), [timed-waves-on-the-new-engine](timed-waves-on-the-new-engine.md): keeping rewinds cheap.
 
@@ -86,7 +81,6 @@ Where one ends with a section called **Reference**, that has internals and rare 
 - [what-an-expect-excuses](what-an-expect-excuses.md), [a-header-is-owed-until-it-is-delivered](a-header-is-owed-until-it-is-delivered.md): a sweep's two inputs, by the engine's word. They replace what the entries above say of acceptances and debts.
 - [when-a-lapse-ends](when-a-lapse-ends.md): why pages no longer depend on when sweeps ran, and excuses that take too many matches.
 - [sweeps-without-budgets](sweeps-without-budgets.md): much work makes a sweep late, and never alters its answer.
-- [sweeps-by-last-hops](sweeps-by-last-hops.md): cheaper sweeps, which pass owed verdicts. [incidents](incidents.md): faults are grouped by cause.
 - [restores-inherit-no-silence](restores-inherit-no-silence.md), which replaces [debts-through-a-restore](debts-through-a-restore.md), and [a-serial-for-each-alert](a-serial-for-each-alert.md).
 - [severity-for-each-destination](severity-for-each-destination.md): warnings beside outages, losses behind denies, and shuts from before the upgrade.
 - [starved-sweeps](starved-sweeps.md): sweeps on busy cores, and after failovers.
@@ -124,7 +118,7 @@ Where one ends with a section called **Reference**, that has internals and rare 
 
 These decide nothing.
 
-- Measurements: [real-machines](real-machines.md), [where-the-time-goes](where-the-time-goes.md), [release-check-0.8.0](release-check-0.8.0.md), [measuring-0.7.0](measuring-0.7.0.md), [baseline](baseline.md), [command-timings](command-timings.md), [five-regions](five-regions.md), [thousand-machines](thousand-machines.md), [a-hundred-larkspurs](a-hundred-larkspurs.md).
+- Measurements: [where-the-time-goes](where-the-time-goes.md), [release-check-0.8.0](release-check-0.8.0.md), [measuring-0.7.0](measuring-0.7.0.md), [baseline](baseline.md), [command-timings](command-timings.md), [five-regions](five-regions.md), [thousand-machines](thousand-machines.md), [a-hundred-larkspurs](a-hundred-larkspurs.md).
 - Reviews, all by models: [design-review](design-review.md), [changed-tests](changed-tests.md), [known-rows](known-rows.md), [rows-that-are-right](rows-that-are-right.md), [promises-settled](promises-settled.md).
 - Damaged files: [damage](damage.md).
 - Races in the process tests: [flaky-tests](flaky-tests.md).

@@ -72,8 +72,6 @@ So it may be a trade, and wants alternating runs. Steps of 120 to 160 ms remain 
 
 ## Not done
 
-[The line in an incident](the-line-in-an-incident.md) has what came of these.
-
 - **The targets.** Of the incidents that were run, only a lost spine keeps the p99 under 100 ms (77). `dragonfly` has 2.4 s. The pod's busiest verifier takes 2.2 to 2.4 times a calm day's memory, though all three together take under twice.
   Its backlog hadn't ended 80 s after the wave, and three of its changes ran out of their budget.
 - **Ports in order.** A lost plane brings 11,000 to every shard within a second or two, at 300 to 500 µs each. Only applying them and parking them all gave 120 to 290 µs, and a shard's p99 went from 1.4 to 0.6 s, and another's from 2.8 to 1.5.

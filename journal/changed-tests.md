@@ -117,24 +117,3 @@ Model testers who hadn't written them read the changed tests. Those that aren't 
 - `Scene::age` (8f58a018): a stricter end, but it no longer leaves a step by chance. All paging tests were run once with a step left, and only the one with [the open bug](bugs/expected-stop-pages-past-retention.md) failed.
 - The promise check's lie of a wrong turn sent a witness out of `l9`. In one run the true witness went there already, so nothing was caught, and the test failed. It now takes `l8` then.
 - **No second reader saw** the restorations, but for the last.
-
-## The round of 0.9.0
-
-A model developer who hadn't written them read the changes to `fleet/installs/random.rs` (65afd333 to df7b2c2a).
-
-- **The bound on lost runs** is `seeds / 32`, which is 0 at the usual 16 seeds. So for the senders that 0.8.0 tested it is as strict as before. With `HOPCHECK_SEEDS` of 32 or more it is looser, and accepted: those senders lie.
-- **The rule that excuses a lost run** applies only to changes of two rules, which only the new senders make. But since df516b30 nothing counted those runs, and each skips its last checks: **asked less.** The bound of one run in eight is **restored.** No second reader saw that.
-## The bound on snapshots
-
-- `the_feed_slows_once_snapshots_hold_all_that_they_may` went with the feed's stall (38f7c8fc). A model that hadn't written that commit read it: **asked less.** The new tests bounded only the count of open steps, so a replica that ignored `snapshot_bytes` passed them all.
-  **Added:** `snapshots_hold_no_more_than_they_may_though_there_is_room_for_more_steps`. On the same 1 MiB it allows 25 snapshots, where the old test allowed 500, and it covers the trail too.
-
-## Checks that allow for owed verdicts
-
-A model that hadn't written them read these, from 97d9c272 on.
-
-- The promise check's fault `Debts`: **stricter.** It only adds a card, and the whole deck is still dealt at least once. A seed now gives another order, so older seeds don't replay.
-- Its search check: **asked less,** in two ways. Any search could leave an owed change out, though the manual allows that only for a result other than `unknown`. And a change could show as `owed` that the history never had as owed. **Restored.** It still doesn't hold the count of debts against what was left out.
-- The simulation's order check: as strict for a client that takes `owed`. But every plain client now took it, so the default, with each real verdict in turn, **was no longer simulated. Restored** as `debts-in-order`, which allows no `owed`.
-- The console's two searches (d3db6884, 5842200e): as strict about what they find, and the new text is right. But they were the only tests of the note `Changes after position N have no verdict yet`, and of the bound that goes with it. **Restored** as a test of its own, with an altered status.
-- Not asked for, and left: the promise check takes `verdicts_owed` in a list of faults on trust, and then holds that list only to an audit.

@@ -1,7 +1,7 @@
 # Incidents, by action
 
 A lost plane or pod made each broad step cost 0.1 to 15 s of CPU time, and there are thousands of such steps. This entry is about making them cheaper.
-**A lost plane is now six times cheaper. No incident is within its target,** and a pod's repair is as slow as it was. A model wrote the code and the arguments, and nobody else had read them yet. [Shared walks](shared-walks.md) has since settled the conditions that had no case, and items 1 and 4 of what is left.
+**A lost plane is now six times cheaper. No incident is within its target,** and a pod's repair is as slow as it was. A model wrote the code and the arguments, and nobody else has read them yet.
 
 ## How we knew
 

@@ -83,7 +83,7 @@ On fresh seeds, in 15 shards, with every verdict as its label says. None of this
 
 - **The backbone's fibre cut** is no cheaper. At 600 routers with 10,000 rules each, a core router's step takes up to 95 ms in 4 shards, and 7 ms of one shard's order. The profile is flat: marks are set, summed up and sifted for each class that a group moves. It needs work by action.
 - **`acl-tiers`** takes 2.3 cores in 3 of its 15 shards, and its longest steps half a second. There the sweep leaves 65 classes to the search before it gives up and the suspect is searched whole. The rule for split denies showed no clear gain on those shards (2.7 cores before).
-- **Nodes as routers** paid for each edit in every shard, [until later](filters-in-incidents.md#filters-that-name-no-vrf).
+- **Nodes as routers** still pay for each edit in every shard.
 
 ## A bug that this work made
 

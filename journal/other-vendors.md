@@ -32,38 +32,14 @@ Of SuzieQ's own 22 paths with an output, 17 visit the same switches. The other f
 Those labs don't audit clean. A firewall joins their VRFs, so tenant subnets are wanted in the default VRF, where the leaves have no route. The borders null-route aggregates, and the edge router's default leaves by its management port.
 A sample of those faults was checked against the stored rows, not all.
 
-## Scale
+## Scale is missed
 
-At first rows, devices, tables and the output's lines were all held at once, each with its own copy of every next hop. That came to 27 GiB for 45 million routes by one estimate, and 36 by the table below.
-
-| option | |
-|---|---|
-| Two passes, the second lowering one switch at a time | It needs least memory. But local prefixes and owners are worked out from all tables together, and a coalesced file mixes all hosts. Not built |
-| **Share what repeats, and free each stage** | Chosen. A switch has thousands of prefixes and few ways out. It also bounds the tables of every other format |
-
-A row is now its prefix and a pointer to the rest, which is parsed once. Routes share their lists of next hops, and each list is lowered once. A device's rows go when it is made, and its routes when it is lowered. The base is written 32 switches at a time.
-Parquet is read by column, so the table above no longer holds for that.
-
-[The stores](../experiments/large-suzieq-store/store.py) are made up, with 8 or 48 next hops on most routes. Single runs, on two cores of a busy machine, with the output in memory for the large one:
-
-| store | build | wall, s | CPU, s | peak, GiB |
-|---|---|---|---|---|
-| 496 switches, 3.8 million routes | 9cc9a3a6 | 43 | 58 | 2.9 |
-| | Shared rows and next hops | 22 | 34 | 0.48 |
-| | And each list lowered once | 14 | 21 | 0.48 |
-| The same, in one coalesced file | | 15 | 22 | 0.48 |
-| 5,984 switches, 46 million routes | | 270 | 409 | 5.3 |
-
-The small store's output is the same byte for byte, and so were the three labs'. On 16 saturated cores it had the same peak, and was stopped after 145 s and 422 s of CPU. Its base has 10 GB, and wasn't loaded. The peak is when all devices have their routes, at 96 bytes each.
-
-## NX-OS
-
-One lab has JSON, so the reader admits only the fields and lines that it knows. That lab has no IPv6 routes to learn their form from, so IPv6 is unmodelled on any switch that has some.
-Release 9.3(4) marks no route as VXLAN: such a route is one by BGP from a VRF with a VNI to the default VRF. The lab imports with nothing unmodelled. Three of its packets are tested, and two of those are the ones tested in SuzieQ's store of it. It wasn't audited.
+A made-up store of 300 switches and 2.25 million routes took 10 s on four cores, 23 s of CPU, and 1.35 GiB, in a dev build. At that rate 45 million routes need 27 GiB, and the target is 8.
+Rows, devices, tables and the output's lines are all held at once. Cabling needs only interfaces and gateways, so the way on is two passes, with the second reading, lowering and writing one switch at a time.
 
 ## Left to do
 
 - Junos's firewall filters as real filters, and EVPN's far ends from `show evpn ip-prefix-database` or `bgp.evpn.0`.
 - A flag for one namespace of a store.
 - Stores of Cumulus, SONiC, IOS, IOS-XR, PAN-OS and Junos MX. The code has their known traps, but no such store was run, and no test covers those branches or the doubt of IPv6.
-- NX-OS's IPv6, ACLs and routes as text.
+- NX-OS's own JSON.

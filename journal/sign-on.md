@@ -45,14 +45,6 @@ A fault's path isn't used: paths aren't stored, so a new leader would page for w
 The hold is the last step before an alert begins, so tracking goes on underneath and the page comes as soon as the window ends. An alert that already fires goes on, since its end would say that it is mended.
 A window is stored as a waiver, and so has the same care for clocks that are set back. Its `purpose` took the place of a flag, whose two values it reads unchanged.
 
-## Every call under every role
-
-A model that hadn't written sign-on made `python/tests/test_rights.py`: 85 rows, each tried by 17 sorts of caller over HTTP, the console's cookie, gRPC and the bare connection, as far as each has the call.
-An allowed call must work. A refused one must say so and leave the cluster's state as it was. Another test fails when a route or an RPC has no row, and did so at the first merge, for incidents and labels.
-
-No caller could do more than the manual says. One refusal was silent: asking for more time for another switch's change (`withheld`) did nothing, and answered as if it had. It now fails.
-A new field of an existing call needs its row by hand. Datagrams and the nodes' own ports aren't in the table.
-
 ## Not done
 
-Only one provider was run.
+Nobody but the model that wrote it has tried every call under every role. Only one provider was run.

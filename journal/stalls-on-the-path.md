@@ -62,8 +62,6 @@ ungated changes had a p99 of 4.4 s, and gated ones a median of 25 s. Its pod's p
 
 ## What is left
 
-[The real day](the-real-day.md) takes these up.
-
 - Trace the ungated tail, as above. If it is those reservations, admit a released backlog in smaller rounds.
 - Walks must get cheap for a gated change or a dry run to wait only for the stalls that it depends on. Half their time is in making sets, and `first_met` could stop at the first stalled switch that all headers reach.
 - The day has no check for phantoms or misses, since a gated change has no true time. Its pager knows a page by the eight destinations that an alert shows, so find out whether the pod's was late or only unrecognised.

@@ -3,62 +3,6 @@
 The round grows the system, and has four sessions. All helpers and testers are models.
 [finds/open.tsv](finds/open.tsv) lists the open bugs that have scripts, and CI runs them as expected failures.
 
-## Session 3 of 4 (2027-01-10): incidents, operators, sites, and real machines
-
-Issue 70's incidents and what-if are built, and so are sites and gray failures. Eight of the twelve incidents now leave the wave within 100 ms, and three of five fresh draws do. **The pod, the plane, reboots, the leak, the real day and every speed target on real machines are still missed.**
-[The manual](../docs/performance.md#this-release) has the figures. They are single runs, checked against labels, and none was alternated with an older build.
-The day, the draws, `mesh`, the shapes but for `campus` and `dragonfly`, and `rack`, `bad-deploy`, `cables` and `leak` ran on a01a8677, with seeds 16901 to 16920. The others are from their owners' builds, as their journal files say.
-
-| work | design | state |
-|---|---|---|
-| The line | [the-line-in-an-incident](the-line-in-an-incident.md) | Late narrow changes wait on the replica's own thread, and hardly ever for the pool |
-| Outages | [shared-walks](shared-walks.md) | The pod went from 39,663 unanswered to 15 on the seed that we profiled, and has 798 on a fresh one. Reboots leave more unanswered than before |
-| Filters and leaks | [filters-in-incidents](filters-in-incidents.md), [leaks](leaks.md) | A leak's load still stalls the line. Its cure is designed, and not built |
-| Draws | [cliffs-of-the-draws](cliffs-of-the-draws.md) | Of 20 small fresh ones, 11 need three cores or fewer, where 8 did |
-| Sweeps and diffs | [sweeps-by-last-hops](sweeps-by-last-hops.md), [diffs-on-snapshots](diffs-on-snapshots.md) | Cheaper, but 20 engineers and a pod's page in 10 s are missed |
-| The path | [rounds](rounds.md), [the-real-day](the-real-day.md) | A tenth gated has 85 ms. No gain in the rate |
-| Sites | [gray-failures](gray-failures.md) | A gray leader is left in 0.8 to 1.9 s |
-| Operators | [incidents](incidents.md), [what-if](what-if.md), [other-vendors](other-vendors.md) | What-if agrees with 12 real shuts. SuzieQ's 46 million routes take 270 s and 5.3 GiB. Owners still cost 22% |
-| Real machines | [real-machines](real-machines.md) | Nothing was lost or wrong. `OnlyTime` broke. They took about 102 core-hours |
-
-The branch with session 2's quick walk was lost with its machine, so that design is in no commit. A profile since shows that the search's steps aren't slow: it made walks that decided nothing.
-
-### What comes next
-
-Session 4 merges no features after minute 80, and checks the release.
-
-1. **`OnlyTime` is broken on three sites,** and probably on seed 60207 for the same reason. A sweep's reviews of lapses still read the log. [The run](real-machines.md#2-three-sites) has what we know. Reproduce it with a promise run of 100,000 positions.
-2. **Read and soak the new shortcuts.** One of them missed a cut-off, and was on main for 15 minutes. Its author found that by reading it again, and neither its reader nor 1.4 million random steps did.
-   Nobody else has read `neighbours_send_all`, `classes_lost_by_dead_switches`, what-if's `narrowed.rs`, or the two deleted conditions about dead actions and closed flows, but for the lead's quick look at most. The sweeps' and what-if's have no planted guards.
-3. **The real day,** which is the headline. Then the seconds of waiting after a failover on real machines, and the rewinds that follow it.
-4. One verifier took 10.5 GiB on `pod` 16842, which is untraced. `acl-tiers` 33106 went from 11 s to 1 s. What-if hadn't ended after 128 s at full size, and `scripts/measure-operators.sh` exits with 0 when it fails.
-5. Issue 72: the independent record after the last fixes, the scoreboard in turn with 97d9c272, the manual (now about 55,000 words, for 35,000), and the layout.
-
-### What the last runs found
-
-**A fork's re-proof could go on for ever,** but for its second by the clock. It ran while any layer was due, and seed 6 of `nor_if_replicas_that_are_behind_park_steps_untried`, whose clock stands still, hung there in CI.
-It now takes no more rounds than layers were due at first. The test is unchanged. We didn't trace which layers keep making each other due, or time the bound at full size.
-
-The last soaks agreed on 1.4 million steps of 7b9c8282, and on 0.8 million of da6b5cb5.
-
-### Checks that are owed
-
-- [changed-tests](changed-tests.md) has the rulings on session 2's altered tests. Four of them had asked less, and are strict again. Nobody has read the tests that owners altered then, or the restored bound of `installs/random.rs`.
-- Most new tests weren't seen to fail. A new test of diffs missed its guessed floor of 500 comparisons, and now has 300 over twice the seeds.
-- `bugs --classes 3` passed 30 of 36 on starved cores, early in the session, and two more when run again. `full-table-never-recorded` failed, and wasn't compared with the old build.
-- Python's client doesn't leave a gray gateway. A leader's handover for stolen time has only a unit test, and hosts may steal from whichever machine leads.
-
-### Formats
-
-- **JSON:** the blobs `labels` and `cut-offs`, and an alert's `context` (1154b194).
-- **Last variants:** `Order::Labels` (1154b194). The other additions are only on the wire.
-
-### Lessons
-
-- The machine was the bound again, at a load of 100 to 360. Each helper's processes are a scheduling group of their own, so `nice` did nothing between them, and CI got a ninth of the cores.
-  The first run began at minute 84, and was stopped after half an hour and 108 tests. Have everybody pause for it.
-- The crates' sources grew by about 8,200 lines, and the engine's four by 3,300, where they should have shrunk.
-
 ## Session 2 of 4 (2027-01-10): the last wrong answers, stalls, the engine, and operators
 
 Until minute 87 six people closed the wrong answers and wrong pages. Others worked only on faults that stop the main job, on generators and on sign-on. So speed work had about 45 minutes, and **most targets are missed.**

@@ -86,7 +86,8 @@ class Fabric:
         return self.route(name, rng.choice(PREFIXES[:1] * 4 + PREFIXES), 0.2)
 
 
-def case(rng, fabric):
+def case(rng):
+    fabric = Fabric(rng)
     names, faults, filters = list(fabric.tier), rng.choice([0.03, 0.1]), rng.choice([0, 0.08, 0.2])
     network = {"switches": [fabric.switch(it) for it in names], "links": fabric.links}
     lines = [f"network {json.dumps(network)}", *(f"base {json.dumps(fabric.base(it, faults, filters))}" for it in names)]
@@ -105,5 +106,4 @@ if __name__ == "__main__":
     folder, first, count = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
     folder.mkdir(parents=True, exist_ok=True)
     for seed in range(first, first + count):
-        rng = random.Random(seed)
-        (folder / f"outage-{seed}.txt").write_text(case(rng, Fabric(rng)))
+        (folder / f"outage-{seed}.txt").write_text(case(random.Random(seed)))

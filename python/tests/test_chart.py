@@ -1,7 +1,6 @@
 """The Helm chart. No Kubernetes runs here, so its pods are started as processes on loopback."""
 
 import contextlib
-import os
 import re
 import shutil
 import subprocess
@@ -21,8 +20,6 @@ EVERY_OPTION = [
     "log.storageClass=fast",
     "settings=replicas = 1",
 ]
-ZONE = "topology.kubernetes.io/zone"
-ZONES = {"east-verifier-0": "east-1a", "east-verifier-1": "east-1b"}
 
 pytestmark = pytest.mark.skipif(not shutil.which("helm"), reason="this test needs helm")
 
@@ -36,15 +33,15 @@ def render(*values: str) -> dict[tuple[str, str], Any]:
     return {(it["kind"], it["metadata"]["name"]): it for it in yaml.safe_load_all(text) if it}
 
 
-@pytest.mark.parametrize("values", [[], ["siteLabel="], EVERY_OPTION])
+@pytest.mark.parametrize("values", [[], EVERY_OPTION])
 def test_it_lints(values: list[str]) -> None:
     subprocess.run(["helm", "lint", "--strict", CHART, *flags(values)], check=True)
 
 
 def test_its_pods_make_a_cluster_and_pass_their_probes(tmp_path: Path) -> None:
-    objects = render("log.count=3", "verifier.count=2", *EVERY_OPTION)
+    objects = render("log.count=3", "verifier.count=1", *EVERY_OPTION)
     cluster, certs = Cluster(tmp_path), tmp_path / "certs"
-    ports = iter(range(cluster.port, cluster.port + 14))
+    ports = iter(range(cluster.port, cluster.port + 12))
     moved: dict[tuple[str, int], str] = {}
 
     def on_loopback(node: re.Match[str]) -> str:
@@ -71,20 +68,11 @@ def test_its_pods_make_a_cluster_and_pass_their_probes(tmp_path: Path) -> None:
                 shutil.copy(certs / name, tmp_path / role)
             for item in sources[-1]["secret"]["items"]:
                 shutil.copy(certs / "tls" / item["key"], tmp_path / role / item["path"])
-            [spread] = spec["template"]["spec"]["topologySpreadConstraints"]
-            assert (spread["topologyKey"], spread["labelSelector"]) == (ZONE, spec["selector"])
             named = {it["name"]: it["containerPort"] for it in container["ports"]}
             for pod in (f"east-{role}-{it}" for it in range(spec["replicas"])):
                 args = (it.replace("$(POD_NAME)", pod) for it in container["args"])
                 words = [it.replace("/etc/hopcheck", role) for it in args]
-                # A pod that lacks a label gets an empty value.
-                fields = {"metadata.name": pod, f"metadata.labels['{ZONE}']": ZONES.get(pod, "")}
-                env = os.environ | {
-                    it["name"]: fields[it["valueFrom"]["fieldRef"]["fieldPath"]]
-                    for it in container["env"]
-                }
-                process = subprocess.Popen([HOPCHECK, *words], cwd=tmp_path, env=env)
-                running.enter_context(process)
+                process = running.enter_context(subprocess.Popen([HOPCHECK, *words], cwd=tmp_path))
                 running.callback(process.kill)
                 for probe in ["startupProbe", "readinessProbe", "livenessProbe"]:
                     get = container[probe]["httpGet"]
@@ -100,6 +88,3 @@ def test_its_pods_make_a_cluster_and_pass_their_probes(tmp_path: Path) -> None:
         cluster.run("load", "--server", server, "--credential", str(admin), "-")
         with Client(server, credential=admin) as client:
             assert client.submit([{"switch": "tor1", "seq": 1, "ops": []}])[0].result == "safe"
-            assert {
-                it["name"]: it["site"] for it in client.status()["nodes"] if it["site"]
-            } == ZONES

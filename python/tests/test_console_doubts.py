@@ -177,18 +177,6 @@ def test_a_search_by_result_until_a_time_waits_for_no_verifier(
     page.shows("#found-note", "1 found. Verdicts are owed (1), and may have that result.")
 
 
-def test_a_search_by_result_names_the_changes_that_are_not_even_owed(
-    page: Page, client: Client
-) -> None:
-    client.submit(flapping(1, 3))
-    page.shows("header", "Position3")
-    answer_with(page, "status", "lines.map((it) => ({ ...it, ready: false, stored: 2 }))")
-    page.shows("#health", "Not ready")
-    page.choose("#history [name=result]", 2)
-    page.click("#history button")
-    page.shows("#found-note", "1 found. Changes after position 2 have no verdict yet.")
-
-
 def test_each_cleared_fault_of_one_change_has_its_witness(
     page: Page, cluster: Cluster, client: Client
 ) -> None:

@@ -208,11 +208,6 @@ def test_each_role_has_just_its_rights_over_http(estate: Estate, role: str) -> N
         ("POST", "/v1/trust", {"switches": ["none"], "retire": True, "reason": "a"}, ADMIN),
         ("POST", "/v1/trust", {"switches": ["none"], "agentless": True, "reason": "a"}, ADMIN),
         ("PUT", "/v1/intents", {}, ADMIN),
-        ("GET", "/v1/incidents", None, {*ROLES}),
-        ("GET", "/v1/labels", None, {*ROLES}),
-        ("GET", "/v1/whatif?each=link", None, {*ROLES}),
-        ("PUT", "/v1/labels", {}, ADMIN),
-        ("GET", "/v1/history?summary=true", None, {*ROLES}),
         ("POST", "/v1/edits", {}, ADMIN),
     ]
     token = estate.token(role)
@@ -237,8 +232,6 @@ def test_each_role_has_just_its_rights_over_grpc(estate: Estate, role: str) -> N
         ("switch unvouch tor1", ON_CALL),
         ("switch agentless tor1 --reason a", ADMIN),
         ("alerts", ADMIN),
-        ("labels", {*ROLES}),
-        ("labels /dev/null --allow-empty", ADMIN),
     ]
     token = estate.token(role)
     for words, allowed in commands:

@@ -4,8 +4,8 @@ mod fabric;
 mod patience;
 
 use hopcheck_compare::Case;
-use hopcheck_engine::{Engine, Hits, Settings};
-use hopcheck_model::{Expect, Interval, Kind, Match, Scope, Step, json};
+use hopcheck_engine::Hits;
+use hopcheck_model::{Expect, Interval, Kind, Match, Step, json};
 use serde_json::{Value, json};
 
 use self::fabric::{
@@ -300,23 +300,11 @@ fn so_are_new_subscribers_among_many_ports_with_source_guards() {
 fn no_suspect_of_a_blocklist_reads_the_whole_list() {
     for count in [500, 5_000] {
         let case = fabric(8, 4, 1);
-        let list = change(&case, "leaf0", (0..count).map(|it| deny(7 * it, it))).into();
-        let hits_with = |settings| {
-            let mut engine =
-                Engine::with_settings(case.network.clone(), Scope::everything(), settings);
-            case.base.iter().for_each(|line| engine.load(line.switch, &line.ops));
-            engine.finish_load();
-            assert!(engine.judge(&list).is_safe());
-            engine.hits()
-        };
-        let mut apart = Settings::default();
-        apart.proof.as_mut().unwrap().crowd = count + 1;
-        apart.sweeping.as_mut().unwrap().dear_block = usize::MAX;
-        let hits @ Hits { swept_blocks, swept_edits, .. } = hits_with(apart);
-        assert!(swept_blocks > 100 && swept_edits < 10 * swept_blocks, "{hits:?}");
-        // By default the entries are sifted and swept as one, so the suspects that read them all must be few.
-        let hits @ Hits { swept_edits, exact_classes, .. } = hits_with(Settings::default());
-        assert!(swept_edits < 10 * count as u64 && exact_classes < 200, "{hits:?}");
+        let mut engine = loaded(&case);
+        let list = change(&case, "leaf0", (0..count).map(|it| deny(7 * it, it)));
+        assert!(engine.judge(&list.into()).is_safe());
+        let Hits { swept_blocks, swept_edits, .. } = engine.hits();
+        assert!(swept_blocks > 100 && swept_edits < 10 * swept_blocks, "{:?}", engine.hits());
     }
 }
 

@@ -42,8 +42,6 @@ fn check_in_chunks(seed: u64, features: Features, together: usize) -> usize {
     let halves = KeyRange::cut_at(engines[0].split_keys(2)).into_iter();
     let mut parts: Vec<Engine> = halves.map(|it| load(it.into(), Settings::tiny())).collect();
     let mut cramped = load(Scope::everything(), Settings { work_limit: 150, ..Settings::tiny() });
-    let mut sampling =
-        load(Scope::everything(), Settings { step_work: 2_000_000, ..Settings::tiny() });
     let (mut oracle, mut checked) = (case.oracle(), 0);
     let turns = Vec::from_iter(case.turns.iter().filter(|turn| turn.way != Way::DryRun));
     for turns in turns.chunks(together) {
@@ -88,15 +86,9 @@ fn check_in_chunks(seed: u64, features: Features, together: usize) -> usize {
         let (is_complete, found) = (diff.is_complete(), switches(&diff.into_shifts()));
         assert!(found.is_subset(&switches(&by_class)), "seed {seed}");
         assert!(!is_complete || found == switches(&by_class), "seed {seed}");
-        // As one shard of a vast network, it may settle for examples.
-        let mut diff = Diff::new(1 << 40, Default::default());
-        sampling.diff(&step, &Scope::everything(), &mut diff);
-        let (is_complete, examples) = (diff.is_complete(), diff.into_shifts());
-        assert!(switches(&examples).is_subset(&switches(&by_class)), "seed {seed}");
-        assert!(!is_complete || switches(&examples) == switches(&by_class), "seed {seed}");
         let before = oracle.clone();
         oracle.apply(&step);
-        for shift in swept.iter().chain(&examples) {
+        for shift in &swept {
             let ((had, failed), (has, fails)) = (ends(&before, shift), ends(&oracle, shift));
             let is_true = match shift.reachability {
                 Reachability::Lost => !had.is_empty() && has.is_empty(),
@@ -105,8 +97,8 @@ fn check_in_chunks(seed: u64, features: Features, together: usize) -> usize {
                 Reachability::Gained => had.is_empty() && !has.is_empty(),
             };
             assert!(is_true, "seed {seed}: {shift:?}");
+            checked += 1;
         }
-        checked += swept.len();
     }
     checked
 }

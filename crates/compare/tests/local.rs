@@ -16,14 +16,6 @@ fn local_prefixes_excuse_the_same_losses_in_both_audits() {
     });
 }
 
-/// One of its intents is about a router's own address as a source.
-#[test]
-fn both_doubt_an_intent_about_forged_sources() {
-    let features = Features { chains: true, local: true, ..Features::default() };
-    let tally = compare(&random_case(37034698600028, features)).unwrap_or_else(|it| panic!("{it}"));
-    assert!(tally.get("verdicts: unknown") > 0);
-}
-
 /// There are 250,000 missing routes, and the work wouldn't do for a look at each.
 #[test]
 fn a_loopback_is_excused_once_for_all_the_switches_that_lack_it() {

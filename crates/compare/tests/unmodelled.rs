@@ -270,8 +270,7 @@ fn weighing_every_class_gives_the_same_results() {
             _ => plain,
         };
         let case = with_two_rules(seed, features);
-        let every_class =
-            Settings { proof: None, sweeping: None, shortcuts: false, ..Settings::default() };
+        let every_class = Settings { proof: None, sweeping: None, ..Settings::default() };
         let mut set_ups = [Settings::default(), Settings::tiny(), every_class]
             .map(|it| Shards::new("", &case, it, &[]));
         for (number, Turn { way, step }) in case.turns.iter().enumerate() {
@@ -373,28 +372,4 @@ fn an_uneven_fork_that_only_a_rule_may_lead_to_is_in_doubt() {
         [case, ruled].map(|it| by_engine(&it)[0].outcome()),
         [Outcome::Safe, Outcome::Unknown]
     );
-}
-
-/// The step steers unmarked packets to `m`, which marks some of them. The rule is only for marked ones.
-#[test]
-fn a_mark_brings_packets_to_a_rule_only_if_their_matches_overlap() {
-    let route = |port| json!({"op": "set_route", "dst": "0.0.0.0/0", "action": {"ports": [port]}});
-    let filter = |matching, action| json!({"op": "set_filter", "id": "f", "priority": 1, "match": matching, "action": action});
-    let switches = ["s", "m", "x"].map(|it| json!({"name": it, "edge_ports": ["h"]}));
-    let links = [["s", "m"], ["m", "x"]].map(|[a, b]| [a, b, b, a]);
-    let outcome = |ruled_proto: u8| {
-        let mark = filter(json!({"proto": 17, "dscp": 0}), json!({"set": {"dscp": 46}}));
-        let rule = json!({"op": "set_unmodelled", "id": "u", "why": "", "match": {"proto": ruled_proto, "dscp": 46}});
-        let mut lines = vec![format!("network {}", json!({"switches": switches, "links": links}))];
-        for (switch, ops) in
-            [("s", vec![route("h")]), ("m", vec![route("x"), mark]), ("x", vec![route("h"), rule])]
-        {
-            lines.push(format!("base {}", json!({"switch": switch, "ops": ops})));
-        }
-        let steer = filter(json!({"dst": "0.0.0.0/0", "dscp": 0}), json!({"ports": ["m"]}));
-        let change = json!({"switch": "s", "seq": 1, "ops": [steer]});
-        lines.push(format!("turn Judge\nchange {change}"));
-        by_engine(&lines.join("\n").parse().unwrap())[0].outcome()
-    };
-    assert_eq!([6, 17].map(outcome), [Outcome::Safe, Outcome::Unknown]);
 }

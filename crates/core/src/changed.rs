@@ -1,7 +1,4 @@
 //! The nodes that the step changed.
-//!
-//! A link that comes up beside a twin of its own brings no packet to any state that the twin doesn't. So a node
-//! that gains only such links can have one new finding, which is the link's own step of a cycle.
 
 use hopcheck_model::{Header, Key, SwitchId};
 use hopcheck_tables::{Cube, Dest, Does, PortId, PortMask, Side, Sided, Tables};
@@ -20,8 +17,6 @@ pub(crate) struct Changed {
     pub looked_at: SmallVec<[NodeId; 8]>,
     /// Those that have an arc or an end after the step that they lacked.
     pub gaining: SmallVec<[NodeId; 4]>,
-    /// Those that gain only twins of links that they have on both sides. They aren't among the `gaining`.
-    pub twinning: SmallVec<[NodeId; 4]>,
     /// Those that lose an arc, or a delivery.
     pub losing: SmallVec<[NodeId; 4]>,
     /// The entries that the step made.
@@ -48,11 +43,6 @@ impl Changed {
             if tables.delta.edited {
                 changed.note_new_starts(graph, switch, is_new_vrf);
             }
-        }
-        if !tables.delta.edited && tables.delta.filters.is_empty() {
-            changed.twinning.extend(changed.gaining.iter().copied());
-            changed.twinning.retain(|&mut id| gains_only_twins(graph, id));
-            changed.gaining.retain(|id| !changed.twinning.contains(id));
         }
         changed
     }
@@ -84,7 +74,6 @@ impl Changed {
         let stays = |id: &mut NodeId| !switches.contains(&graph.node(*id).switch);
         self.looked_at.retain(stays);
         self.gaining.retain(stays);
-        self.twinning.retain(stays);
         self.losing.retain(stays);
     }
 
@@ -138,16 +127,6 @@ impl Changed {
             self.new_starts.push(id);
         }
     }
-}
-
-fn gains_only_twins(graph: &mut Graph, id: NodeId) -> bool {
-    let forwarded = Side::BOTH.map(|side| match graph.hop(side, id).does {
-        Does::Forward => graph.legs(side, id).first().map(|it| it.live.clone()),
-        _ => None,
-    });
-    let ([Some(old), Some(new)], switch) = (forwarded, graph.node(id).switch) else { return false };
-    let (gained, kept) = (new.minus(&old), new.and(&old));
-    gained.iter().all(|port| kept.iter().any(|it| graph.tables.are_twins(switch, [port, it])))
 }
 
 /// The switches at which the plain packet may be rewritten. With bounds, a rule for only some of its

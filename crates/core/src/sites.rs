@@ -3,7 +3,6 @@
 //! Paths fan out, and longer prefixes lead everywhere, so a change far from a fault is best shown to be
 //! so by the few nodes that lead to the fault.
 
-use hopcheck_model::SwitchId;
 use hopcheck_tables::Side;
 use smallvec::SmallVec;
 
@@ -24,29 +23,6 @@ const MOST_SITES_TO_CLEAR: usize = 64;
 /// The regions that have been sought, by their side and their sites' kinds.
 pub(crate) type Regions = SmallVec<[(Side, Kinds, Option<Region>); 2]>;
 
-/// Spaces out the tries at a region that has been too large for a step's last few cubes, which are alike.
-#[derive(Default)]
-pub(crate) struct Backoff {
-    /// The region's first site.
-    site: Option<SwitchId>,
-    failures: u32,
-    skips: u32,
-}
-
-impl Backoff {
-    fn is_due(&mut self, site: Option<SwitchId>) -> bool {
-        if self.site != site {
-            *self = Self { site, ..Self::default() };
-        }
-        self.skips.checked_sub(1).inspect(|&left| self.skips = left).is_none()
-    }
-
-    fn note(&mut self, has_failed: bool) {
-        self.failures = if has_failed { self.failures + 1 } else { 0 };
-        self.skips = self.failures.saturating_pow(2);
-    }
-}
-
 impl Examiner<'_, '_> {
     /// The place of the region of all that lead to a site of these kinds, if it is small.
     pub(crate) fn region(&mut self, side: Side, kinds: Kinds) -> Option<usize> {
@@ -66,15 +42,10 @@ impl Examiner<'_, '_> {
         let known = self.regions.iter().position(|it| (it.0, it.1) == (side, kinds));
         let place = known.unwrap_or_else(|| {
             let most = self.given.scaled(MOST_LINKS_BEHIND[usize::from(self.given.is_broad)]);
-            let first = sites.clone().next().map(|it| it.switch);
-            let is_worth_a_try = sites.clone().count() * 16 <= most
-                && (self.given.is_broad || self.reach.graph.store.large_regions.is_due(first));
-            let region = is_worth_a_try.then(|| {
+            let region = (sites.clone().count() * 16 <= most).then(|| {
                 let seeds = sites.flat_map(|site| self.reach.graph.nodes_at(site.switch));
                 let seeds: SmallVec<[NodeId; 8]> = seeds.collect();
-                let region = Region::before(self.reach, side, &seeds, most);
-                self.reach.graph.store.large_regions.note(region.is_none());
-                region
+                Region::before(self.reach, side, &seeds, most)
             });
             self.regions.push((side, kinds, region.flatten()));
             self.regions.len() - 1
@@ -95,32 +66,12 @@ impl Examiner<'_, '_> {
         if self.given.sites.is_none() || !self.given.is_broad && self.leads_to_few(side, node) {
             return false;
         }
-        if self.first_path_meets_a_site(side, node, kinds) {
-            return false;
-        }
         let Some(place) = self.region(side, kinds) else { return false };
         let is_outside = self.regions[place].2.as_ref().is_some_and(|it| !it.has(node));
         if is_outside {
             self.claim_region(place);
         }
         is_outside
-    }
-
-    /// One path costs far less than a region that turns out to hold the whole network.
-    fn first_path_meets_a_site(&mut self, side: Side, root: NodeId, kinds: Kinds) -> bool {
-        let (sites, mut seen) = (self.given.sites.unwrap_or_default(), Seen::default());
-        let mut next = Some(root);
-        while let Some(node) = next.filter(|&it| seen.insert(it)) {
-            let switch = self.reach.graph.node(node).switch;
-            let is_its = |site: &Site| site.switch == switch && site.kinds.intersects(kinds);
-            if self.reach.is_site(switch) && sites.iter().any(is_its) {
-                return true;
-            }
-            let graph = &mut self.reach.graph;
-            let first = graph.hop(side, node).legs.clone().next();
-            next = first.and_then(|it| graph.arc_from(side, node, it, 0)).map(|it| it.to);
-        }
-        false
     }
 
     /// Whether a changed node is at no site and has no arc to a node that leads to one, on either side. If
@@ -147,28 +98,9 @@ impl Examiner<'_, '_> {
     /// Whether the sites of a fault are few, and no entry's path has it at any. If so, that is claimed.
     /// A mark is often a false alarm, and the whole network may lie upstream of it.
     pub(crate) fn are_sites_harmless(&mut self, fault: Goal) -> bool {
-        self.given.sites.is_some_and(|sites| self.are_harmless(sites, fault))
-    }
-
-    /// Likewise for losses, if the step has marked one of a narrow cube's few sites. Where switches make no
-    /// U-turns, most steps that make a loop do, and few of those lose a packet.
-    pub(crate) fn has_only_idle_marks_of_loss(&mut self) -> bool {
-        let (given, tables) = (self.given, self.reach.graph.tables);
-        let is_moot = self.changed.gaining.is_empty() && self.changed.losing.is_empty();
-        given.sites.or(given.likely_sites).is_some_and(|sites| {
-            !given.is_broad
-                && !is_moot
-                && sites.len() <= MOST_SITES * 2
-                && sites.iter().any(|it| tables.switch(it.switch).is_touched)
-                && self.are_harmless(sites, Goal::Lost)
-        })
-    }
-
-    fn are_harmless(&mut self, sites: &[Site], fault: Goal) -> bool {
-        // A rewritten packet may loop through a site whose plain nodes don't.
-        if fault == Goal::Loop && self.changed.has_rewrites {
+        let Some(sites) = self.given.sites.filter(|_| !self.changed.has_rewrites) else {
             return false;
-        }
+        };
         let sites = sites.iter().filter(|site| site.kinds.contains(kinds_of(fault)));
         let are_harmless =
             |own: &mut Self| {

@@ -20,17 +20,14 @@ impl Engine {
         self.plane.proof.as_ref().is_some_and(|it| it.has_postponed())
     }
 
-    /// Proves what was postponed afresh, for as long as it `has_time`. The engine must no longer be postponing.
-    ///
-    /// That can make layers due again without end. So it takes no more rounds than were due at first.
-    pub fn reprove(&mut self, has_time: impl Fn() -> bool) {
-        let due = |own: &Self| own.plane.proof.as_ref().map_or(0, |it| it.layers_due());
-        for _ in 0..due(self) {
+    /// Proves some of what was postponed afresh, and says whether there was any. The engine must no
+    /// longer be postponing.
+    pub fn reprove(&mut self) -> bool {
+        let has_work = self.plane.proof.as_ref().is_some_and(|it| it.has_debts());
+        if has_work {
             self.apply(&Step::default());
-            if due(self) == 0 || !has_time() {
-                break;
-            }
         }
+        has_work
     }
 
     /// Changes places with a fork that has taken the same steps. Snapshots go on counting here.

@@ -11,7 +11,6 @@
 //! | `sweep` | what is owed and accepted, and the audit of all else |
 //! | `replay` | whether a sample's finding has stood throughout |
 //! | `alerts` | the alerts' words, and what each webhook is owed |
-//! | `incidents` | what is cut off, and which faults have one cause |
 //! | `tracker` | chooses between the two ways below, and takes the shards' audits in |
 //! | `exact` | audits small tables after every step |
 //! | `probes` | follows a few headers of each fault |
@@ -22,7 +21,6 @@
 mod alerts;
 mod blames;
 mod exact;
-pub mod incidents;
 mod moments;
 mod pages;
 mod probes;

@@ -74,7 +74,7 @@ impl Tracker {
     }
 
     /// Follows the steps through `to`, whose verdicts must be stored, and not as owed. In small tables it does so
-    /// exactly until it `is_late`. It follows probes through the rest, which in large tables it then looks at only at the end.
+    /// exactly until it `is_late`. It follows probes through the rest.
     pub fn advance(
         &mut self,
         ledger: &Ledger,
@@ -102,10 +102,7 @@ impl Tracker {
             if self.exact.take().is_some() {
                 self.probes.choose(ledger, &mut self.register, now_ms)?;
             }
-            // In small tables, the time has gone into audits, and looks are cheap.
-            let is_late = if self.is_large { is_late } else { &|| false };
-            let limits = (self.limits.looks, is_late);
-            self.probes.follow(ledger, &mut self.register, to, limits, now_ms)?;
+            self.probes.follow(ledger, &mut self.register, to, self.limits.looks, now_ms)?;
             self.register.through = to;
         }
         let (network, cut) = (network_of(ledger)?, ledger.cut(to)?);

@@ -1,6 +1,6 @@
 //! One device as its dumps describe it, whatever their format.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -277,8 +277,7 @@ pub enum RouteTarget {
     Throw,
     /// The destination itself is on this interface.
     Connected(Name),
-    /// A switch's routes mostly have the same few lists, which a reader may share.
-    Forward(Arc<[NextHop]>),
+    Forward(Vec<NextHop>),
     /// VXLAN, to any of these addresses in the default VRF.
     Tunnel {
         ends: Vec<IpAddr>,
@@ -334,17 +333,6 @@ impl DeviceRoute {
     pub fn new(vrf: Name, dst: Prefix, target: RouteTarget) -> DeviceRoute {
         DeviceRoute { table: RoutingTable::Vrf(vrf), dst, metric: 0, target }
     }
-}
-
-/// Leaves out each route that shares its next hops with an earlier one.
-pub(crate) fn distinct_ways<'a>(
-    routes: impl IntoIterator<Item = &'a DeviceRoute>,
-) -> impl Iterator<Item = &'a DeviceRoute> {
-    let mut seen = HashSet::new();
-    routes.into_iter().filter(move |it| match &it.target {
-        RouteTarget::Forward(hops) => seen.insert(Arc::as_ptr(hops)),
-        _ => true,
-    })
 }
 
 impl RouteTarget {
@@ -603,12 +591,6 @@ pub fn mac_in(ip: IpAddr) -> Option<Vec<u8>> {
 pub fn host(ip: IpAddr) -> Prefix {
     let (family, bits) = Family::split(ip);
     Prefix::host(family, bits)
-}
-
-/// All that hold the address, the longest first.
-pub fn prefixes_of(ip: IpAddr) -> impl Iterator<Item = Prefix> {
-    let (family, bits) = Family::split(ip);
-    (0..=family.width()).rev().map(move |length| Prefix::new(family, bits, length))
 }
 
 /// The longest prefix that holds both.

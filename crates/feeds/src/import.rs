@@ -1,14 +1,11 @@
 //! A folder of dumps, as a network and its tables.
 
-use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use hopcheck_model::{
-    Action, Change, Edit, Name, Network, Op, PortSet, Role, Seq, SwitchId, Tables,
-};
+use hopcheck_model::{Change, Edit, Name, Network, Op, Role, Seq, SwitchId, Tables};
 use rayon::prelude::*;
 
 use crate::absent_vrfs::AbsentVrfs;
@@ -18,7 +15,7 @@ use crate::files::{self, Dumps};
 use crate::lower::{DECAP_LINK, Directory, Lowered, Surroundings};
 use crate::lower::{claim_filters, restate_lowered};
 use crate::lower::{end_premises_of_repaired_ports, restate_inner_premises, watch_far_ends};
-use crate::{eos, frr, junos, linux, missing, nxos, ovs, sonic, suzieq};
+use crate::{eos, frr, junos, linux, missing, ovs, sonic, suzieq};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
@@ -29,7 +26,6 @@ pub enum Format {
     Ovs,
     Junos,
     Suzieq,
-    Nxos,
 }
 
 pub struct Import {
@@ -76,7 +72,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
     let unannounced = crate::local::declare(&dumps[0], &network, &mut base);
     crate::local::declare_containers(&dumps[0], &network, None, &mut base);
     crate::owners::declare(&dumps[0], &network, &mut base);
-    let (mut last, mut seqs, mut changes) = (Cow::Borrowed(&base), BTreeMap::new(), Vec::new());
+    let (mut last, mut seqs, mut changes) = (base.clone(), BTreeMap::new(), Vec::new());
     let mut step_sizes = Vec::new();
     for (mut state, devices) in states.zip(&dumps[1..]) {
         let earlier = changes.len();
@@ -103,7 +99,7 @@ pub fn import(format: Format, dirs: &[&Path]) -> anyhow::Result<Import> {
             }
         }
         step_sizes.push(changes.len() - earlier);
-        last = Cow::Owned(state);
+        last = state;
     }
     note_some(
         "prefixes are announced to no other switch, so audits ask for no route to them",
@@ -139,7 +135,6 @@ fn read_devices(
         Format::Sonic => sonic::read,
         Format::Ovs => ovs::read,
         Format::Junos => junos::read,
-        Format::Nxos => nxos::read,
         Format::Suzieq => return suzieq::read(dir, notes),
     };
     let (folders, loose): (Vec<PathBuf>, Vec<PathBuf>) =
@@ -160,13 +155,12 @@ fn read_devices(
             }
         }
     }
-    let (vendor, has_dumps): (_, fn(&[PathBuf]) -> bool) = match format {
-        Format::Junos => ("Junos", junos::has_dumps),
-        Format::Nxos => ("NX-OS", nxos::has_dumps),
-        _ => ("", |_| true),
-    };
-    let foreign = dumps.extract_if(.., |_, it| !has_dumps(it)).map(|it| it.0);
-    note_some(&format!("folders have no dumps of {vendor}, and were passed over"), foreign, notes);
+    let foreign = dumps.extract_if(.., |_, it| format == Format::Junos && !junos::has_dumps(it));
+    note_some(
+        "folders have no dumps of Junos, and were passed over",
+        foreign.map(|it| it.0),
+        notes,
+    );
     ensure!(
         !dumps.is_empty(),
         "{} has no dumps; put each switch's in a folder with its name",
@@ -214,7 +208,7 @@ fn owner(format: Format, path: &Path) -> Option<Name> {
     let stem = match format {
         Format::Ovs => files::name(path).strip_suffix(".txt")?,
         Format::Sonic => files::name(path).strip_suffix(".json")?,
-        _ => return None,
+        Format::Linux | Format::Frr | Format::Eos | Format::Junos | Format::Suzieq => return None,
     };
     let is_a_kind = |word: &str| {
         let kinds = ["db", "appl", "config", "state", "route", "routes", "routes6", "lldp"];
@@ -270,7 +264,6 @@ fn build_network(
     Ok(network)
 }
 
-/// It leaves each device only its default routes, which show its exits.
 fn lower(
     devices: &mut Devices,
     network: &Arc<Network>,
@@ -281,7 +274,7 @@ fn lower(
         let switch = network.switch(network.id_for_switch(&it.name));
         (it.name.clone(), it.declaration(switch, |_| Role::Data).into())
     };
-    let declarations: Declarations = devices.par_iter().map(|it| declare(it.1)).collect();
+    let declarations: Declarations = devices.values().map(declare).collect();
     let directory = Arc::new(Directory::new(network, declarations.clone()));
     let mut cut_off = BTreeMap::<Name, BTreeSet<Name>>::new();
     for ((near, near_port), (far, far_port)) in network.links().flat_map(|[a, b]| [(a, b), (b, a)])
@@ -311,10 +304,6 @@ fn lower(
         if has_rules {
             claim_filters(&mut lowered.tables);
         }
-        // Only a whole network's tables and all its devices' routes together would be too much.
-        device.routes.retain(|it| it.dst.length() == 0);
-        device.routes.shrink_to_fit();
-        compact(&mut lowered.tables);
         ((switch, lowered), (switch, absent))
     };
     let (all, still_absent): (BTreeMap<SwitchId, Lowered>, Vec<_>) =
@@ -344,19 +333,4 @@ fn lower(
         );
     }
     all
-}
-
-/// Has routes share their sets of ports. A map that is built in one go is also half the size.
-fn compact(tables: &mut Tables) {
-    let mut sets = HashSet::<PortSet>::new();
-    let share = |(key, mut action)| {
-        if let Action::Ports(ports) = &mut action {
-            match sets.get(ports) {
-                Some(known) => ports.clone_from(known),
-                None => _ = sets.insert(ports.clone()),
-            }
-        }
-        (key, action)
-    };
-    tables.routes = std::mem::take(&mut tables.routes).into_iter().map(share).collect();
 }

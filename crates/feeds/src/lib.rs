@@ -6,7 +6,6 @@
 
 mod absent_vrfs;
 mod cabling;
-mod config_lines;
 mod device;
 mod eos;
 mod files;
@@ -19,7 +18,6 @@ mod listed;
 mod local;
 mod lower;
 mod missing;
-mod nxos;
 mod ovs;
 mod owners;
 mod policy;

@@ -7,7 +7,7 @@ use hopcheck_model::{
     Action, CONTAINER_ID_BEGINS, Local, Name, Network, Op, Port, Prefix, SwitchId, Tables, VrfId,
 };
 
-use crate::device::{Device, InterfaceKind, LinkEnd, distinct_ways, host, is_link_local};
+use crate::device::{Device, InterfaceKind, LinkEnd, host, is_link_local};
 use crate::special_addresses::is_forwarded;
 
 impl Device {
@@ -169,7 +169,7 @@ pub(crate) fn used_ports<'a>(
     for device in devices {
         let routes = device.routes.iter().filter(|it| is_forwarded(it.dst));
         let mut routed = BTreeSet::new();
-        routed.extend(distinct_ways(routes).flat_map(|it| it.target.interfaces()));
+        routed.extend(routes.flat_map(|it| it.target.interfaces()));
         let used = device.ports().filter(|&(name, port)| {
             !port.is_for_data()
                 || !port.is_down

@@ -10,7 +10,7 @@ use hopcheck_model::{Family, Match, Name, Prefix};
 use crate::device::{DEFAULT_VRF, Device, DeviceRoute, Devices, LOCAL_TABLE};
 use crate::device::{RouteTarget, RoutingTable, RuleAction, is_link_local};
 use crate::import::{Format, note_some};
-use crate::{nxos, ovs, sonic};
+use crate::{ovs, sonic};
 
 /// What a dump could have a say in.
 #[derive(Clone, Copy)]
@@ -105,11 +105,6 @@ const EOS: &[Dump] = &[
 ];
 const JUNOS: &[Dump] = &[dump(&["config.txt"], ALL)
     .assuming("they have no firewall filters, and install every next hop")];
-const NXOS: &[Dump] = &[
-    dump(&["config.txt"], ALL)
-        .assuming("they have no policy routing, NAT or ACLs on switched ports"),
-    dump(&[nxos::IPV6_INTERFACES], V6).or(&["config.txt"]).assuming("they route no IPv6"),
-];
 const SONIC: &[Dump] = &[
     dump(&[sonic::CONFIG_DB], ALL).assuming("they have none of its ACLs"),
     dump(&[sonic::APPL_DB], ALL),
@@ -128,7 +123,6 @@ pub fn doubt(format: Format, folders: &mut [Devices], notes: &mut BTreeSet<Strin
         Format::Sonic => &[SONIC],
         Format::Ovs => &[OVS],
         Format::Junos => &[JUNOS],
-        Format::Nxos => &[NXOS],
         Format::Suzieq => &[],
     };
     for dump in wanted.iter().copied().flatten() {

@@ -9,7 +9,6 @@ use hopcheck_model::{
 use hopcheck_order::Sequencer;
 use smallvec::SmallVec;
 
-use crate::reservation::Clock;
 use crate::{BlindSpots, Blob, Lookup, Shelving, Spots, Trial, Tried};
 
 /// The log's order as it stands. All but `committed` is as of the last step placed.
@@ -117,11 +116,6 @@ impl<T> View<'_, T> {
     /// The last position given out.
     pub(crate) fn last(&self) -> Position {
         self.sequencer.position()
-    }
-
-    pub(crate) fn clock(&self) -> Clock {
-        let (reports, waiting) = self.sequencer.timed_reports();
-        Clock { now_us: self.now_us, reports, waiting }
     }
 
     pub(crate) fn placed_seq(&self, switch: SwitchId) -> Seq {

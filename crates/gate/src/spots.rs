@@ -20,9 +20,6 @@ const LONGEST_STALL_US: u64 = 15_000_000;
 /// A step is judged again this often for switches that have gone blind meanwhile.
 const MOST_SURPRISES: u32 = 2;
 
-const PAUSE_US: u64 = 10_000;
-const PAUSE_US_A_SPOT: u64 = 20;
-
 /// When a question was asked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Moment {
@@ -140,16 +137,6 @@ impl Spot {
 }
 
 impl Spots {
-    pub fn count(&self) -> usize {
-        self.0.len()
-    }
-
-    /// How long until those who wait for them are looked at again. A leader that is late finds all sources
-    /// stale, and must not spend its time on listing them.
-    pub(crate) fn pause_us(&self) -> u64 {
-        PAUSE_US + PAUSE_US_A_SPOT * self.count() as u64
-    }
-
     /// Those that stand in the way of a question, in id order.
     pub fn at(&self, asked: Moment) -> impl Iterator<Item = SwitchId> {
         self.0.keys().copied().filter(move |&switch| self.is_blind(switch, asked))

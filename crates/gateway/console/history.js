@@ -1,7 +1,7 @@
 // The form that searches the history.
 
 import { get, search } from "./api.js";
-import { asPlace, badge, byId, count, exactTime, fieldsOf, html, listRow, words } from "./dom.js";
+import { asPlace, badge, byId, count, exactTime, fieldsOf, listRow } from "./dom.js";
 import { keepStanding, newsSoFar, track } from "./standing.js";
 import { foundRows } from "./verdicts.js";
 
@@ -25,16 +25,6 @@ async function judgedOnly(query, stored) {
   return { ...query, until: Math.min(stored, until) };
 }
 
-const counted = (pairs) => pairs.map(([what, number]) => `${what} (${count(number)})`).join(", ");
-
-function summaryOf({ sender, senders, results, ops, switches, switch_count, prefixes, meta }) {
-  const who = sender ?? (senders > 1 ? `${count(senders)} other senders` : "No credential");
-  const more = switch_count > switches.length ? ` and ${count(switch_count - switches.length)} more` : "";
-  const wrote = Object.entries(ops).map(([sort, number]) => [words(sort), number]);
-  const rows = [counted(Object.entries(results)), counted(wrote), counted(switches) + more, counted(prefixes), counted(meta)];
-  return [html("dt", {}, who), html("dd", {}, ...rows.filter(Boolean).map((it) => html("div", {}, it)))];
-}
-
 export function startHistory(latestStatus) {
   const [form, list, note] = [byId("history"), byId("found"), byId("found-note")];
   let [searches, listed, unjudged, ofSwitch] = [0, 0, "", ""];
@@ -55,19 +45,8 @@ export function startHistory(latestStatus) {
     const more = () => addPage({ ...page.query, cursor: page.next }, isAsked, ++searches);
     list.appendChild(listRow(badge("more", "doubt"), "List earlier ones", "", more)).className = "more";
   };
-  const sumUp = async (asking, own) => {
-    note.textContent = `Searching.${unjudged}`;
-    const asked = Promise.resolve(asking).then((query) => get("history", { ...query, limit: "", summary: true }));
-    const lines = await asked.catch((error) => ({ error }));
-    if (own !== searches) return;
-    if (lines.error) return (note.textContent = lines.error.message);
-    const [senders, gap] = [lines.filter((it) => !it.incomplete), Object.assign({}, ...lines.filter((it) => it.incomplete))];
-    byId("summary").replaceChildren(...senders.flatMap(summaryOf));
-    const start = gap.retained_from ? ` The history starts at position ${count(gap.retained_from)}.` : "";
-    const owed = gap.owed ? ` Verdicts are owed (${count(gap.owed)}), and count as unknown.` : "";
-    note.textContent = `${count(senders.reduce((sum, it) => sum + it.changes, 0))} found.${start}${owed}${unjudged}`;
-  };
-  const ask = (isSummary) => {
+  form.onsubmit = (event) => {
+    event.preventDefault();
     const query = { ...fieldsOf(form), limit: PAGE };
     const span = { from: 0, until: Infinity };
     if (query.result === "turned_down") Object.assign(query, { result: "", turned_down: true });
@@ -82,21 +61,10 @@ export function startHistory(latestStatus) {
     const wouldWait = query.result && ready === false;
     unjudged = wouldWait && stored < position ? ` Changes after position ${count(stored)} have no verdict yet.` : "";
     list.replaceChildren();
-    byId("summary").replaceChildren();
     [listed, ofSwitch] = [0, query.switch];
-    if (isSummary && (span.from > 0 || span.until < Infinity)) {
-      searches++;
-      return (note.textContent = "To sum up what was turned down, give times instead of positions.");
-    }
-    if (isSummary) return sumUp(wouldWait ? judgedOnly(query, stored) : query, ++searches);
     const isAsked = (it) => span.from <= it.position && it.position <= span.until;
     addPage(wouldWait ? judgedOnly(query, stored) : query, isAsked, ++searches);
   };
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    ask(false);
-  };
-  byId("sum-up").onclick = () => ask(true);
   const onProblem = (text) => (byId("found-problem").textContent = text);
   keepStanding(list, latestStatus, { redraw, query: () => ({ switch: ofSwitch }), onProblem });
 }

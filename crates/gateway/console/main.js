@@ -4,18 +4,14 @@ import { startFaults } from "./faults.js";
 import { startFeed } from "./feed.js";
 import { startHealth } from "./health.js";
 import { startHistory } from "./history.js";
-import { startIncidents } from "./incidents.js";
 import { startTrace } from "./trace.js";
 import { startWaits } from "./waits.js";
-import { startWhatIf } from "./whatif.js";
 
 showCaller();
 startWaits();
 const latestStatus = startHealth();
-startIncidents(latestStatus);
 startFeed(latestStatus);
 startHistory(latestStatus);
 startFaults(latestStatus);
 startTrace();
-startWhatIf();
 showAddressed();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use futures::{Stream, StreamExt, TryStreamExt};
-use hopcheck_api::{Change, Install, REORDER_HEADER, SubmitRequest, SubmitResponse};
+use hopcheck_api::{Change, REORDER_HEADER, SubmitRequest, SubmitResponse};
 use hopcheck_messages::InstallStage;
 use tonic::Status;
 
@@ -128,14 +128,6 @@ impl Call {
         wish.into_iter().for_each(|report| core.handle_beacon_wish(self.id, &report));
         core.handle_installs(self.id, request.installed, InstallStage::Installed);
         core.handle_installs(self.id, request.waits, InstallStage::Waiting);
-        // These get no answers, in which to be refused one by one.
-        if let Some(Install { switch, .. }) =
-            request.withheld.iter().find(|it| !core.may_change(self.id, &it.switch))
-        {
-            return Err(Status::permission_denied(format!(
-                "this credential may not change {switch:?}"
-            )));
-        }
         core.handle_installs(self.id, request.withheld, InstallStage::Withheld);
         if request.sync {
             core.handle_sync(self.id);

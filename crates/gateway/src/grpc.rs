@@ -199,9 +199,6 @@ impl Hopcheck for Service {
     type DiffStream = Replies<JsonLines>;
     type PlanStream = Replies<JsonLines>;
     type FaultsStream = Replies<JsonLines>;
-    type WhatIfStream = Replies<JsonLines>;
-    type IncidentsStream = Replies<JsonLines>;
-    type LabelsStream = Replies<JsonLines>;
     type InterfacesStream = Replies<JsonLines>;
     type WaiversStream = Replies<JsonLines>;
     type TrustStream = Replies<JsonLines>;
@@ -337,22 +334,6 @@ impl Hopcheck for Service {
         lines(self.0.questions.faults(request.into_inner()).await)
     }
 
-    async fn what_if(&self, request: Request<hopcheck_api::WhatIfRequest>) -> Answer<JsonLines> {
-        peer(&request).must_read("")?;
-        lines(self.0.questions.what_if(request.into_inner()).await)
-    }
-
-    async fn incidents(&self, _: Request<hopcheck_api::IncidentsRequest>) -> Answer<JsonLines> {
-        lines(self.0.questions.inquire(hopcheck_messages::Inquiry::Incidents).await)
-    }
-
-    async fn labels(&self, request: Request<hopcheck_api::LabelsRequest>) -> Answer<JsonLines> {
-        if request.get_ref().file.is_some() {
-            peer(&request).must_be_admin("replace the labels")?;
-        }
-        lines(self.0.questions.of(&peer(&request)).labels(request.into_inner()).await)
-    }
-
     async fn waivers(&self, request: Request<WaiversRequest>) -> Answer<JsonLines> {
         if request.get_ref().grant.is_some() || !request.get_ref().withdraw.is_empty() {
             peer(&request).must_be_on_call("grant or withdraw a waiver")?;
@@ -390,9 +371,7 @@ impl Hopcheck for Service {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let pulse = move |_| {
             let spare_connections = gateway.connections.spare() as u64;
-            let (has_leader, late) = (gateway.has_leader(), gateway.late_pings());
-            let (late_pings, late_pings_lately) = (late.now, late.lately);
-            Ok(PulseResponse { has_leader, spare_connections, late_pings, late_pings_lately })
+            Ok(PulseResponse { has_leader: gateway.has_leader(), spare_connections })
         };
         Ok(Response::new(IntervalStream::new(ticks).map(pulse).boxed()))
     }

@@ -13,11 +13,8 @@ const DEFAULT_LINES: u32 = 100;
 impl Questions {
     pub async fn history(&self, request: HistoryRequest) -> Lines {
         check_size(&request)?;
-        if request.summary && !request.cursor.is_empty() {
-            return Err(Status::invalid_argument("a summary has no pages, so leave out `cursor`"));
-        }
-        let inquiry = if request.summary { Inquiry::Summary } else { Inquiry::History };
-        self.inquire(inquiry(search_of(request).map_err(Status::invalid_argument)?)).await
+        let search = search_of(request).map_err(Status::invalid_argument)?;
+        self.inquire(Inquiry::History(search)).await
     }
 
     /// A time names the latest position that had been logged by then.

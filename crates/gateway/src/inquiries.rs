@@ -90,18 +90,6 @@ impl Questions {
         self.inquire(Inquiry::Faults { cleared: request.cleared, quick: request.quick }).await
     }
 
-    pub async fn what_if(&self, request: api::WhatIfRequest) -> Lines {
-        check_size(&request)?;
-        self.inquire(Inquiry::WhatIf { each: request.each, drain: request.drain }).await
-    }
-
-    pub async fn labels(&self, request: api::LabelsRequest) -> Lines {
-        check_size(&request)?;
-        let attempt = self.attempt(request.attempt).await?;
-        self.inquire(Inquiry::Labels(request.file.map(|it| (it, request.allow_empty, attempt))))
-            .await
-    }
-
     pub async fn waivers(&self, request: api::WaiversRequest) -> Lines {
         check_size(&request)?;
         let attempt = self.attempt(request.grant.as_ref().map_or(0, |it| it.attempt)).await?;

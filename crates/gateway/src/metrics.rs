@@ -38,7 +38,6 @@ impl Monitored for Gateway {
             let help = "Whether the last try to get the sign-on issuer's keys worked";
             readings.gauge("gateway_issuer_up", help, verifier.reaches_issuer());
         }
-        readings.late_pings(self.late_pings());
         measure_traffic(&self.stats(), readings);
         if let Ok(Ok(status)) = tokio::time::timeout(STATUS_TIMEOUT, self.questions.status()).await
         {

@@ -256,9 +256,6 @@ impl Questions {
         let may_share = match &request {
             Request::Inquire(Inquiry::Diff { proposed, .. }) => proposed.is_empty(),
             Request::Inquire(Inquiry::Trace { .. } | Inquiry::History(_)) => true,
-            Request::Inquire(Inquiry::Incidents | Inquiry::Summary(_) | Inquiry::WhatIf { .. }) => {
-                true
-            }
             _ => false,
         };
         let question = may_share.then(|| postcard::to_stdvec(&request).expect("it is plain data"));

@@ -2,19 +2,18 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::thread;
 
 use bytes::Bytes;
-use hopcheck_net::{Config, LatePings, Link, Transport};
+use hopcheck_net::{Config, Link, Transport};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::applier::SharedMachine;
 use crate::damage::Damage;
 use crate::folder::Folder;
-use crate::gray::Stolen;
 use crate::host::{RealHost, STOP_PATIENCE, SharedHost};
 use crate::lead::Order;
 use crate::run::{Inbox, Launch};
@@ -41,12 +40,6 @@ pub(crate) struct Shared {
     pub wants_snapshot: AtomicBool,
     /// See [`Log::set_reached`].
     pub is_reached: AtomicBool,
-    /// See [`Log::set_late_pings`].
-    pub late_pings: Mutex<LatePings>,
-    /// See [`Log::set_stolen`].
-    pub stolen: Mutex<Stolen>,
-    /// See [`Log::gray_handovers`].
-    pub gray_handovers: AtomicU64,
     /// See [`Log::set_machine_stuck`].
     pub is_machine_stuck: AtomicBool,
     pub damage: Arc<Damage>,
@@ -160,9 +153,6 @@ impl Log {
             status: Mutex::default(),
             wants_snapshot: AtomicBool::default(),
             is_reached: AtomicBool::new(true),
-            late_pings: Mutex::default(),
-            stolen: Mutex::default(),
-            gray_handovers: AtomicU64::default(),
             is_machine_stuck: AtomicBool::default(),
             damage: Arc::default(),
             halt: Mutex::default(),
@@ -232,21 +222,6 @@ impl Log {
     /// a peer, it hands leadership over.
     pub fn set_reached(&self, is_reached: bool) {
         self.shared.is_reached.store(is_reached, Ordering::Relaxed);
-    }
-
-    /// Says how this node's links fare. A leader whose figure stands out from its peers' hands over.
-    pub fn set_late_pings(&self, late_pings: LatePings) {
-        *self.shared.late_pings.lock() = late_pings;
-    }
-
-    /// Likewise.
-    pub fn set_stolen(&self, stolen: Stolen) {
-        *self.shared.stolen.lock() = stolen;
-    }
-
-    /// How often it has begun to hand over for either, or for a slow disk.
-    pub fn gray_handovers(&self) -> u64 {
-        self.shared.gray_handovers.load(Ordering::Relaxed)
     }
 
     /// Says whether the machine's own writes fail or hang. That counts as trouble with the disk.

@@ -5,7 +5,7 @@
 //! - the disk: `store` (votes and entries), `snapshot`, `backup`, `scrub`, `relief` and `folder`;
 //! - the links: `wire`, `peer` and `pipeline` (asking), `serve` and `votes` (answering), and `transfer`;
 //! - a node's life: `run`, `rejoin` and `tail` (old and empty disks), `history` and `chosen` (disks of another log),
-//!   `fork` (disks that were rolled back), `addresses` (two processes of one name), `supervise`, `timers`, `delays`, `gray` and `lead`;
+//!   `fork` (disks that were rolled back), `addresses` (two processes of one name), `supervise`, `timers`, `delays` and `lead`;
 //! - an operator's tools: [`Admin`] for a running log and [`StoppedNode`] for a lost one.
 //!
 //! An entry is acknowledged only when a quorum has synced it, and stays in the log through any
@@ -21,7 +21,6 @@ mod delays;
 mod error;
 mod folder;
 mod fork;
-mod gray;
 mod handle;
 mod history;
 mod host;
@@ -53,7 +52,6 @@ mod wire;
 pub use admin::Admin;
 pub use backup::{cluster_of, machine_files, other_addresses};
 pub use error::{Deposed, LogError};
-pub use gray::Stolen;
 pub use handle::{Log, Proposal, SERVICE};
 pub use history::History;
 pub use host::{Host, Job, Lane};

@@ -21,9 +21,6 @@ const BYTES_PER_MS: u64 = 1 << 10;
 const SMALL_BYTES: usize = 64 << 10;
 const WINDOW_REQUESTS: usize = 256;
 const WINDOW_BYTES: usize = 16 << 20;
-/// How long news of a commit waits for the next entries, which say as much. Under load it would otherwise
-/// double the requests, and no client waits for a follower to hear of one.
-const COMMIT_NEWS_WAITS: Duration = Duration::from_millis(5);
 
 /// Appends that are sent without waiting for the answers to those before them.
 pub(crate) struct Pipeline<'a, S> {
@@ -35,8 +32,6 @@ pub(crate) struct Pipeline<'a, S> {
     /// Since when the oldest of them has been waited for, and until when it will be.
     waiting: Range<Instant>,
     has_sent: bool,
-    /// An append with no entries, and when it is due.
-    commit_news: Option<(AppendEntriesRequest<Types>, Instant)>,
 }
 
 pub(crate) type Answer = Result<AppendResult<Types>, CallError>;
@@ -51,7 +46,6 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'a, S> 
             unanswered: VecDeque::new(),
             waiting: now..now,
             has_sent: false,
-            commit_news: None,
         }
     }
 
@@ -69,11 +63,6 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'a, S> 
 
     pub async fn next_answer(&mut self) -> Result<Option<AppendResult<Types>>, CallError> {
         loop {
-            let is_due = |it: &mut (_, Instant)| self.requests.is_done() || it.1 <= Instant::now();
-            if let Some((news, _)) = self.commit_news.take_if(is_due) {
-                self.send(news).await?;
-            }
-            let news_due = self.commit_news.as_ref().map(|it| it.1);
             let is_waiting = !self.unanswered.is_empty();
             if !is_waiting && self.requests.is_done() {
                 return Ok(None);
@@ -90,19 +79,10 @@ impl<'a, S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<'a, S> 
                     return Ok(Some(reply??.into()));
                 }
                 request = self.requests.next(), if has_room && !self.requests.is_done() => {
-                    match request {
-                        Some(news) if news.entries.is_empty() && self.has_sent => {
-                            let due = news_due.unwrap_or(Instant::now() + COMMIT_NEWS_WAITS);
-                            self.commit_news = Some((news, due));
-                        }
-                        Some(request) => {
-                            self.commit_news = None;
-                            self.send(request).await?;
-                        }
-                        None => {}
+                    if let Some(request) = request {
+                        self.send(request).await?;
                     }
                 }
-                () = sleep_until(news_due.unwrap_or(check_at)), if news_due.is_some() => {}
                 () = sleep_until(check_at), if is_waiting => {}
             }
             if is_waiting && self.may_be_syncing() {

@@ -14,7 +14,6 @@ use tokio::time::Instant;
 
 use crate::addresses::{Addresses, Answered, Dispute};
 use crate::fork::Outline;
-use crate::gray::{Candidate, Symptoms};
 use crate::handle::Shared;
 use crate::history::Branch;
 use crate::host::SharedHost;
@@ -65,10 +64,6 @@ pub(crate) struct Replica {
     /// Set while this node leads and hears from a quorum.
     pub office: watch::Sender<Option<LeaderIdOf<Types>>>,
     pub is_muted: AtomicBool,
-    /// As of the last tick.
-    pub symptoms: Mutex<Symptoms>,
-    /// Set while it leads and may be gray.
-    pub seeks_heir: AtomicBool,
     /// The last term in which it has led, or found the leader silent.
     pub campaigns_after: AtomicU64,
     /// Held by whoever appends as the leader, so that each knows the index of its entries.
@@ -230,7 +225,6 @@ impl Replica {
             has_disk_trouble: self.write_trouble().is_some(),
             has_damage: self.shared.damage.is_found(),
             is_reached: self.is_reached(),
-            symptoms: *self.symptoms.lock(),
         }
     }
 
@@ -286,15 +280,6 @@ impl Replica {
     pub fn reach_of(&self, id: NodeId) -> (bool, bool) {
         let is_reached = self.recent_report(id).is_some_and(|it| it.is_reached);
         (is_reached, is_reached || self.go_betweens.lock().get(&id) == Some(&true))
-    }
-
-    /// Those of these peers that are fit to lead.
-    pub fn candidates(&self, ids: impl Iterator<Item = NodeId>) -> Vec<Candidate> {
-        let candidate = |id| {
-            let Report { symptoms, .. } = self.recent_report(id).filter(Report::is_healthy)?;
-            Some(Candidate { id, heard_at: self.reports.borrow().get(&id)?.0?, symptoms })
-        };
-        ids.filter(|id| *id != self.id).filter_map(candidate).collect()
     }
 
     /// Whether another voter is fit to lead.

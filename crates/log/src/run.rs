@@ -110,8 +110,6 @@ impl Launch {
             is_current: Default::default(),
             office: Default::default(),
             is_muted: Default::default(),
-            symptoms: Default::default(),
-            seeks_heir: Default::default(),
             campaigns_after: Default::default(),
             tail: Default::default(),
             transfers: Default::default(),

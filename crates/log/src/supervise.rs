@@ -10,7 +10,6 @@ use openraft::{RaftMetrics, ServerState, TokioInstant};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::applier::Growth;
-use crate::gray::{Candidate, Symptoms, Watch};
 use crate::raft::{LogId, Members, NodeId, Raft, Types};
 use crate::rejoin::{Obstacle, Step};
 use crate::replica::Replica;
@@ -33,7 +32,6 @@ pub(crate) struct Supervisor<'a> {
     raft: &'a Raft,
     growth: Arc<Growth>,
     timers: Timers,
-    gray: Watch,
     purged_for: Option<LogId>,
     handed_over_at: Instant,
     /// Since when a peer has been within reach of those whom this leader serves, and it has not.
@@ -54,7 +52,6 @@ impl<'a> Supervisor<'a> {
             raft,
             growth,
             timers,
-            gray: Watch::default(),
             purged_for: None,
             handed_over_at: now,
             outdone_since: None,
@@ -82,7 +79,6 @@ impl<'a> Supervisor<'a> {
             if campaigns || metrics.state == ServerState::Leader {
                 self.replica.campaigns_after.store(metrics.current_term, Ordering::Relaxed);
             }
-            self.note_symptoms(&metrics);
             self.publish_status(&metrics);
             // Raft takes no commands while it waits for a full disk, and this loop must go on.
             _ = timeout(self.timers.tick(), self.command(&metrics, campaigns)).await;
@@ -224,32 +220,6 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    fn note_symptoms(&mut self, metrics: &Metrics) {
-        let (replica, now) = (self.replica, Instant::now());
-        let (late_pings, writes) = (*replica.shared.late_pings.lock(), replica.store.writes());
-        let (slow_write, longest_write) = (writes.slow(now), writes.longest(now));
-        drop(writes);
-        let own = Symptoms {
-            late_pings,
-            slow_write,
-            longest_write,
-            stolen: *replica.shared.stolen.lock(),
-            is_starved: self.timers.is_starved(),
-        };
-        *replica.symptoms.lock() = own;
-        let peers = || replica.candidates(metrics.membership_config.voter_ids());
-        self.gray.handle_tick(now, own, metrics.state == ServerState::Leader, peers);
-        replica.seeks_heir.store(self.gray.seeks_heir_since(now).is_some(), Ordering::Relaxed);
-    }
-
-    /// The peer to hand over to, if this node leads and is gray.
-    fn quicker_leader(&self, metrics: &Metrics) -> Option<NodeId> {
-        let replica = self.replica;
-        let peers = || replica.candidates(metrics.membership_config.voter_ids());
-        let heirs = self.gray.heirs(Instant::now(), peers);
-        heir_among(replica, metrics, |id| heirs.contains(&id) && replica.reach_of(id).0)
-    }
-
     /// The peer to hand over to, if this node leads and can't do the job.
     fn better_leader(&mut self, metrics: &Metrics) -> Option<NodeId> {
         let (replica, since) = (self.replica, self.outdone_since.take());
@@ -286,18 +256,6 @@ impl<'a> Supervisor<'a> {
                 "handing over: this node has disk trouble, is out of reach, or has had its clock set"
             );
             self.handed_over_at = Instant::now();
-            _ = trigger.transfer_leader(heir).await;
-        }
-        if self.handed_over_at.elapsed() > HANDOVER
-            && let Some(heir) = self.quicker_leader(metrics)
-        {
-            let symptoms = *replica.symptoms.lock();
-            tracing::warn!(
-                ?symptoms,
-                "handing over: this node loses packets, or has a slow disk or host"
-            );
-            self.handed_over_at = Instant::now();
-            replica.shared.gray_handovers.fetch_add(1, Ordering::Relaxed);
             _ = trigger.transfer_leader(heir).await;
         }
 
@@ -387,27 +345,19 @@ fn has_committed_in_term(metrics: &Metrics) -> bool {
 }
 
 /// The healthy voter that has most of the leader's log, of those that are reached if there are any,
-/// or else of those that can hand over to one. One that may be gray comes after its like.
+/// or else of those that can hand over to one.
 fn heir(replica: &Replica, metrics: &Metrics) -> Option<NodeId> {
-    heir_among(replica, metrics, |_| true)
-}
-
-fn heir_among(
-    replica: &Replica,
-    metrics: &Metrics,
-    may_be: impl Fn(NodeId) -> bool,
-) -> Option<NodeId> {
-    let peers = replica.candidates(metrics.membership_config.voter_ids().filter(|id| may_be(*id)));
+    let is_healthy =
+        |id: &NodeId| replica.recent_report(*id).is_some_and(|report| report.is_healthy());
+    let peers = metrics.membership_config.voter_ids().filter(|id| *id != replica.id);
     let heard_at = |id: &NodeId| metrics.heartbeat.as_ref()?.get(id)?.map(|at| at.into_inner());
-    let best = peers.iter().max_by_key(|Candidate { id, symptoms, .. }| {
+    peers.filter(is_healthy).max_by_key(|id| {
         (
             replica.reach_of(*id),
-            !symptoms.is_doubtful(),
             metrics.replication.as_ref().and_then(|matched| *matched.get(id)?),
             heard_at(id),
         )
-    });
-    best.map(|it| it.id)
+    })
 }
 
 /// If this node leads, has a peer take over at once, instead of after an election timeout.

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hopcheck_net::Appendix;
@@ -17,8 +16,7 @@ use crate::spares::refill;
 use crate::wire::{Report, Request};
 
 fn interval(replica: &Replica) -> Duration {
-    let seeks_heir = !replica.is_reached() && replica.office.borrow().is_some()
-        || replica.seeks_heir.load(Ordering::Relaxed);
+    let seeks_heir = !replica.is_reached() && replica.office.borrow().is_some();
     Duration::from_millis(if replica.is_caught_up() && !seeks_heir { 200 } else { 20 })
 }
 

@@ -14,8 +14,6 @@ use crate::raft::NodeId;
 
 /// How long a late tick is remembered.
 const MEMORY: Duration = Duration::from_secs(5);
-/// Ticks that are this late show a node that lacks processor time.
-const STARVED: Duration = Duration::from_millis(80);
 const MOST_DOUBLINGS: u32 = 5;
 /// How many syncs come one after another, from a campaign to the new leader's first commit.
 const SYNCS_OF_AN_ELECTION: u32 = 5;
@@ -157,20 +155,11 @@ impl Timers {
         self.slow_sync = usual;
     }
 
-    /// How late its ticks have lately been. The worst is left out: one pause is not a load.
-    fn usual_stall(&self) -> Duration {
+    /// How long a silence is put up with. The worst stall is left out: one pause is not a load.
+    pub fn patience(&self) -> Duration {
         let mut lates: Vec<_> = self.late_ticks.iter().map(|(_, late)| *late).collect();
         lates.sort_unstable();
-        lates.into_iter().nth_back(1).unwrap_or_default()
-    }
-
-    pub fn is_starved(&self) -> bool {
-        self.usual_stall() > STARVED
-    }
-
-    /// How long a silence is put up with.
-    pub fn patience(&self) -> Duration {
-        let stretch = 3 * self.usual_stall();
+        let stretch = lates.iter().rev().nth(1).map_or(Duration::ZERO, |late| 3 * *late);
         let doublings = self.fruitless_terms.saturating_sub(1).min(MOST_DOUBLINGS);
         let syncs = if doublings > 0 { SYNCS_OF_AN_ELECTION } else { 0 };
         let FalseAlarms { count, is_leader_gone, .. } = self.false_alarms;

@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::addresses::Addresses;
 use crate::fork::Outline;
-use crate::gray::Symptoms;
 use crate::history::Branch;
 use crate::raft::{Entry, LogId, Members, NodeId, Types, Vote};
 use crate::snapshot::Manifest;
@@ -175,7 +174,6 @@ pub(crate) struct Report {
     pub has_damage: bool,
     /// See [`crate::Log::set_reached`].
     pub is_reached: bool,
-    pub symptoms: Symptoms,
 }
 
 impl Report {

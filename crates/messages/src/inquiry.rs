@@ -61,18 +61,6 @@ pub enum Inquiry {
     Interfaces {
         after: String,
     },
-    /// A line for each.
-    Incidents,
-    /// A line for each, after replacing them with a file's. That comes with whether it may be empty, and
-    /// with its attempt.
-    Labels(Option<(Bytes, bool, u64)>),
-    /// A line for each of the busiest senders.
-    Summary(Search),
-    /// A line for each failure. `each` has `link` and `switch`, and `drain` names or patterns.
-    WhatIf {
-        each: Vec<String>,
-        drain: Vec<String>,
-    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

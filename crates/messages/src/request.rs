@@ -71,19 +71,12 @@ pub enum Request {
 impl Request {
     /// Whether it can leave something in the log.
     pub fn may_alter(&self) -> bool {
-        use super::Inquiry::{Alerts, Declare, Labels, Trust, Waivers};
+        use super::Inquiry::{Alerts, Declare, Trust, Waivers};
         match self {
             Self::Edit(file) => file.mode != Some(GateMode::DryRun),
             Self::Load { .. } | Self::Retire { .. } | Self::Undo(..) | Self::RaiseFormat(_) => true,
             Self::Inquire(it) => {
-                matches!(
-                    it,
-                    Declare { .. }
-                        | Waivers(Some(_))
-                        | Alerts(Some(_))
-                        | Trust(_)
-                        | Labels(Some(_))
-                )
+                matches!(it, Declare { .. } | Waivers(Some(_)) | Alerts(Some(_)) | Trust(_))
             }
             _ => false,
         }

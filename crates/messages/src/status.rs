@@ -91,11 +91,6 @@ pub struct Status {
     /// More may stand, which only an audit would find.
     #[serde(default)]
     pub faults_may_be_missing: bool,
-    /// `None` until they have been looked for. `incidents` lists the gravest.
-    #[serde(default)]
-    pub incident_count: Option<u64>,
-    #[serde(default)]
-    pub incidents: Vec<hopcheck_model::Incident>,
     /// Where alerts go, in the order of the settings, and then former ones. None if alerts are off.
     #[serde(default)]
     pub webhooks: Vec<WebhookStatus>,
@@ -113,9 +108,6 @@ pub struct OwedStatus {
 }
 
 impl Status {
-    /// It lists so many.
-    pub const INCIDENTS: usize = 5;
-
     /// The log that its positions are of.
     pub fn ancestry(&self) -> crate::Ancestry {
         crate::Ancestry { founded_us: self.founded_us, restores: self.restores.clone() }
@@ -146,8 +138,6 @@ pub struct NodeStatus {
     /// `log`, `verifier` or `gateway`.
     pub role: String,
     pub address: Option<String>,
-    #[serde(default)]
-    pub site: Option<String>,
     /// Whether the leader hears from it.
     pub up: bool,
     pub caught_up: bool,

@@ -272,12 +272,6 @@ impl LocalPrefixes {
         self.by_id.iter().map(|((switch, _), local)| (*switch, &**local))
     }
 
-    /// As it declared them.
-    pub fn of_switch(&self, switch: SwitchId) -> impl Iterator<Item = &Local> {
-        let own = self.by_id.range((switch, Name::default())..);
-        own.take_while(move |it| it.0.0 == switch).map(|it| &**it.1)
-    }
-
     /// Those that share an address with a prefix.
     pub fn overlapping(&self, vrf: VrfId, dst: Prefix) -> impl Iterator<Item = &Local> {
         self.declarations(vrf, dst).map(|(_, local)| local)

@@ -171,12 +171,6 @@ impl Op {
         !ops.is_empty() && ops.iter().all(|op| matches!(op, Op::DeleteUnmodelled { .. }))
     }
 
-    /// Whether it writes the tables that packets follow, and not just what is said about those.
-    pub fn forwards(&self) -> bool {
-        use Written::{Filter, Group, Port, Route};
-        matches!(self.written(), None | Some(Route(..) | Group(_) | Filter(_) | Port(_)))
-    }
-
     pub fn is_of_a_premise(&self) -> bool {
         matches!(self, Op::SetPremise(_) | Op::DeletePremise { .. })
     }

@@ -17,14 +17,14 @@ pub fn cpu_seconds() -> f64 {
     Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default().as_secs_f64()
 }
 
-/// The time for which the machine's cores have been idle, that which its host has stolen, and
-/// that in all, in hundredths of a second. Zeros where the system doesn't tell.
-pub fn machine_ticks() -> [u64; 3] {
+/// The time for which the machine's cores have been idle, and that in all. Zeros where the system
+/// doesn't tell.
+pub fn machine_ticks() -> [u64; 2] {
     let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
     let fields = stat.split_whitespace().skip(1).take(8);
     let ticks: Vec<u64> = fields.filter_map(|it| it.parse().ok()).collect();
     // The fourth is idle, and the fifth idle while a disk is waited for.
-    [ticks.iter().skip(3).take(2).sum(), ticks.iter().skip(7).sum(), ticks.iter().sum()]
+    [ticks.iter().skip(3).take(2).sum(), ticks.iter().sum()]
 }
 
 /// The machine's memory, or the limit of this process's container if that is less.

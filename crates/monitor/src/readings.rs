@@ -49,12 +49,6 @@ fn series<const N: usize>(
 }
 
 impl Readings {
-    /// Nodes of every role have this one.
-    pub fn late_pings(&mut self, late: hopcheck_net::LatePings) {
-        let help = "The most pings that its own links have lately made late in two seconds";
-        self.gauge("late_pings", help, u64::from(late.lately));
-    }
-
     pub fn gauge(&mut self, name: &'static str, help: &'static str, value: impl Number) {
         self.gauges(name, help, [], [([], value)]);
     }

@@ -29,10 +29,6 @@ pub struct Config {
     /// With this many changes held, their senders are slowed.
     #[serde(default = "default_held_changes")]
     pub held_changes: NonZeroUsize,
-    /// Work in rounds of this length even at low rates. With 5, the usual wave takes half the cores, and waits
-    /// are two to three times as long. It is 0 since the wait matters most: see journal/rounds.md.
-    #[serde(default, skip_serializing_if = "is_zero")]
-    pub round_ms: u8,
     /// The folder made by `hopcheck certs`. Without it, nodes listen on loopback only.
     #[serde(default)]
     pub tls: Option<PathBuf>,
@@ -49,10 +45,6 @@ pub struct Config {
     #[serde(default)]
     pub log: LogSettings,
     pub nodes: Vec<Node>,
-}
-
-fn is_zero(number: &u8) -> bool {
-    *number == 0
 }
 
 fn default_replicas() -> usize {
@@ -134,9 +126,6 @@ pub struct Node {
     /// Where the node runs, for keeping replicas apart. By default, the host of `address`.
     #[serde(default)]
     pub machine: Option<String>,
-    /// The zone or data centre that it fails with. A shard's replicas are kept in different ones.
-    #[serde(default)]
-    pub site: Option<String>,
     /// How many threads do the node's main work. By default it goes by the machine's cores.
     #[serde(default)]
     pub threads: Option<usize>,
@@ -160,7 +149,6 @@ impl Node {
             listen: None,
             data_dir: None,
             machine: None,
-            site: None,
             threads: None,
             http: None,
         }
@@ -207,7 +195,6 @@ impl Config {
             replicas: default_replicas(),
             shards: None,
             held_changes: default_held_changes(),
-            round_ms: 0,
             tls: None,
             service: None,
             sign_on: None,
@@ -279,9 +266,6 @@ impl Config {
                 );
             }
         }
-        if self.round_ms > 10 {
-            return Err("`round_ms` must be from 0 to 10".into());
-        }
         if self.replicas == 0 {
             return Err("`replicas` must be 1 or more".into());
         }
@@ -300,17 +284,9 @@ impl Config {
         if self.nodes_with(Role::Log).next().is_none() {
             return Err("no node has the role `log`; a cluster normally has three".into());
         }
-        // Its replicas would pass for being in a site of their own.
-        if self.nodes_with(Role::Verifier).any(|it| it.site.is_some())
-            && let Some(Node { name, .. }) =
-                self.nodes_with(Role::Verifier).find(|it| it.site.is_none())
-        {
-            return Err(format!("verifier `{name}` needs a `site`, since others have one"));
-        }
         let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
-        for Node { name, role, address, listen, data_dir, http, site, .. } in &self.nodes {
+        for Node { name, role, address, listen, data_dir, http, .. } in &self.nodes {
             check_name("a node's `name`", name)?;
-            site.iter().try_for_each(|site| check_name("a node's `site`", site))?;
             if !names.insert(name) {
                 return Err(format!("two nodes are named `{name}`"));
             }

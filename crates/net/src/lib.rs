@@ -8,7 +8,6 @@ mod authority;
 mod caller;
 mod config;
 mod durable;
-mod gray;
 mod identity;
 mod link;
 mod named_log;
@@ -31,7 +30,6 @@ pub use durable::{
     create_durably, create_folder, create_private_folder, edit_durably, remove_drafts,
     replace_durably, replace_privately, sync_file,
 };
-pub use gray::LatePings;
 pub use identity::{Access, Identity};
 pub use link::{
     Appendix, Frame, Link, LinkError, LinkReceiver, LinkSender, MAX_FRAME_BYTES, sent_bytes,

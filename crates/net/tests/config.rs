@@ -36,15 +36,7 @@ fn paths_count_from_the_file_and_its_line_endings_make_no_difference() {
 fn each_mistake_is_named() {
     let folder = TempDir::new().unwrap();
     let twice = format!("{FILE}{}", &FILE[FILE.find("[[").unwrap()..]);
-    let verifier = |name: &str, more: &str| {
-        format!("[[nodes]]\nname = '{name}'\nrole = 'verifier'\naddress = '{name}:1'\n{more}\n")
-    };
     for (text, words) in [
-        (FILE.to_owned() + &verifier("a", "site = ''"), "a node's `site` must be"),
-        (
-            FILE.to_owned() + &verifier("a", "site = 'east'") + &verifier("b", ""),
-            "verifier `b` needs a `site`",
-        ),
         (FILE.replace("network =", "netwrok ="), "line 2"),
         (FILE.replace("\"log\"", "\"leader\""), "expected one of `log`, `verifier`, `gateway`"),
         (FILE.replace("\"log\"", "\"gateway\""), "no node has the role `log`"),

@@ -364,17 +364,11 @@ impl Oracle {
         (faults, effort.into_unfinished().into_iter().map(around).collect())
     }
 
-    /// Tells the findings that are faults from those of intents about forged sources, which are in doubt.
-    pub fn is_sure(&self) -> impl Fn(&Finding) -> bool + Sync {
-        let forged = self.cut.forged(&self.cut.intents);
-        move |it| it.intent.as_ref().is_none_or(|id| !forged.contains(id))
-    }
-
     fn audit_with(&self, effort: &Effort) -> Vec<Fault> {
-        let is_sure = self.is_sure();
+        let forged = self.cut.forged(&self.cut.intents);
         let is_cause = |it: &Finding| {
             !matches!((it.kind, it.row), (Kind::Loop | Kind::BlackHole, Row::From | Row::CutsOff))
-                && is_sure(it)
+                && it.intent.as_ref().is_none_or(|id| !forged.contains(id))
         };
         let mut causes = BTreeMap::new();
         for (finding, header) in self.standing_with(effort, &Scope::everything(), is_cause) {

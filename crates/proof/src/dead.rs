@@ -1,8 +1,8 @@
 //! Marks a switch once for all the routes whose links are all down, in place of each route.
 //!
 //! Labels take no notice of which ports are up. So all that a check of a route can gain or lose by its ports
-//! is a loss at its own switch, provided that the action names only links. Without U-turns a way back is
-//! marked whether or not other ports are up. Such an action's routes aren't checked when it dies, nor when it gets a link back. Meanwhile the switch has a
+//! is a loss at its own switch, provided that the action names only links and the switch makes U-turns. Such
+//! an action's routes aren't checked when it dies, nor when it gets a link back. Meanwhile the switch has a
 //! mark on a prefix that holds them all, which no longer route hides. A route that takes up the action later
 //! widens that mark.
 
@@ -28,7 +28,7 @@ pub(crate) struct DeadActions(SharedMap<SwitchId, Shared<Dead>>);
 /// Whether an action's ports can make no other difference than a loss at its switch.
 pub(crate) fn may_die(switch: &Switch, action: ActionId) -> bool {
     let (act, wiring) = (switch.actions.get(action), switch.wiring(Side::After));
-    act.does == Does::Forward && act.ports.is_within(&wiring.links)
+    act.does == Does::Forward && wiring.u_turns && act.ports.is_within(&wiring.links)
 }
 
 pub(crate) fn is_dead(switch: &Switch, action: ActionId) -> bool {

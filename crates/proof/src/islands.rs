@@ -19,17 +19,6 @@ impl Islands {
         self.0.get(switch.index()).is_some_and(|&it| it)
     }
 
-    /// Takes up the open step. A switch that only gains links comes to no island by that, and any island
-    /// that one of them leads to is reviewed from its own end.
-    pub fn note_step(&mut self, tables: &Tables) -> bool {
-        let may_differ = |&id: &SwitchId| {
-            let [before, after] = Side::BOTH.map(|side| &tables.switch(id).wiring(side).dead);
-            tables.delta.edited || self.have(id) || !after.is_within(before)
-        };
-        let switches = Vec::from_iter(tables.delta.rewired.iter().copied().filter(may_differ));
-        self.review(tables, switches.into_iter())
-    }
-
     /// Takes up the links of some switches. Says whether any switch has come to an island, or left one.
     pub fn review(&mut self, tables: &Tables, switches: impl Iterator<Item = SwitchId>) -> bool {
         let largest = LARGEST.min(tables.switch_ids().len() / 2);

@@ -61,12 +61,6 @@ pub enum Scenario {
     Overload,
     /// The same as the cluster, with verdicts that are owed because every verifier has stopped
     Debts,
-    /// The same, with clients that don't take `owed` for an answer
-    DebtsInOrder,
-    /// The same as the cluster, with a leader that loses packets or has a slow disk
-    GrayLeaders,
-    /// A cluster in three sites, with one gray node or all slow alike, and no other fault
-    Gray,
 }
 
 /// A bug to plant, to show that the simulation finds it. None needs a hook in the product's code.
@@ -142,9 +136,6 @@ pub fn run(scenario: Scenario, seed: u64, bug: Option<Bug>) -> Result<Outcome, S
         Scenario::Cluster => cluster::run(seed, bug, cluster::Strain::None),
         Scenario::Overload => cluster::run(seed, bug, cluster::Strain::Overload),
         Scenario::Debts => cluster::run(seed, bug, cluster::Strain::Debts),
-        Scenario::DebtsInOrder => cluster::run(seed, bug, cluster::Strain::DebtsInOrder),
-        Scenario::GrayLeaders => cluster::run(seed, bug, cluster::Strain::GrayLeaders),
-        Scenario::Gray => cluster::gray::play(seed),
     };
     let panics = hopcheck_node::contained_panics();
     let outcome = std::panic::catch_unwind(run).ok();

@@ -72,23 +72,6 @@ fn disks_that_are_slow_but_not_stalled_elect_a_leader() {
 }
 
 #[test]
-fn a_gray_leader_is_left_within_two_seconds_and_nobody_when_all_are_slow_alike() {
-    let outcome = pass(Scenario::Gray, 0..7);
-    assert_reached(&outcome, "lossy_leaders slow_leaders lossy_followers lossy_offices");
-    assert_reached(&outcome, "lossy_networks slow_disks busy_cores");
-}
-
-#[test]
-fn a_client_that_takes_no_owed_gets_each_switchs_real_verdicts_in_order() {
-    assert_reached(&pass(Scenario::DebtsInOrder, 0..4), "owed");
-}
-
-#[test]
-fn gray_leaders_among_other_faults_change_no_answer() {
-    assert_reached(&pass(Scenario::GrayLeaders, 0..6), "gray_handovers");
-}
-
-#[test]
 fn messages_that_keep_coming_late_end_few_terms_and_slow_no_later_failover() {
     let outcome = pass(Scenario::Congestion, 0..6);
     assert_reached(&outcome, "kills_in_congestion pauses_after_congestion repeated_kills");

@@ -5,7 +5,6 @@
 //! that stops leading closes it. Nothing said in one term can therefore be read in another.
 
 mod clocks;
-mod late;
 mod lineage;
 mod presence;
 
@@ -18,9 +17,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hopcheck_net::{
-    Appendix, Config, LatePings, Link, LinkError, NamedLog, Node, Revoked, Role, Transport,
-};
+use hopcheck_net::{Appendix, Config, Link, LinkError, NamedLog, Node, Revoked, Role, Transport};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -389,10 +386,6 @@ impl Directory {
             done = work => Some(done),
             () = silent => None,
         }
-    }
-
-    pub fn late_pings(&self) -> LatePings {
-        self.answered.late.read()
     }
 
     /// The leader, if one is being followed.

@@ -10,13 +10,12 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{join, join_all, select};
-use hopcheck_net::{Config, Format, LatePings, Link, LinkError, Node, Releases, Role, Transport};
+use hopcheck_net::{Config, Format, Link, LinkError, Node, Releases, Role, Transport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::clocks::{Offset, Reading, Steady, Survey, unix_us};
-use crate::late::Tally;
 use crate::lineage::is_same_node;
 use crate::{BEAT, REDIAL, SILENCE};
 
@@ -65,15 +64,16 @@ struct Pong {
 async fn answer(
     transport: &Transport,
     (own, node): (&Node, &Node),
-    (steady, late): (Steady, &Tally),
+    steady: Steady,
     heard: impl Fn(Option<MeasuredTime>),
 ) {
     let echo = async || -> Result<(), LinkError> {
         let mut link = transport.connect(node, PRESENCE_SERVICE).await?;
-        let (mut answered_us, mut waits) = (0, late.link_to(Some(node)));
+        let mut answered_us = 0;
         loop {
-            let Ping { format, told } = waits.next(link.receiver.recv()).await?;
+            let ping = timeout(SILENCE, link.receiver.recv::<Ping>()).await;
             let ours = answered_us..=answered_us;
+            let Ping { format, told } = ping.map_err(std::io::Error::from)??;
             // Only a leader tells the time. A log node has the format from its own log.
             if told.is_some() && own.role != Role::Log {
                 transport.releases().set_format(format);
@@ -97,7 +97,6 @@ async fn answer(
 #[derive(Clone, Default)]
 pub(crate) struct Heard {
     steady: Steady,
-    pub late: Tally,
     nodes: Arc<Mutex<BTreeMap<String, LastPing>>>,
 }
 
@@ -134,7 +133,7 @@ impl Heard {
             nodes.insert(node.name.clone(), LastPing { at: Instant::now(), time });
         };
         note(None);
-        answer(&transport, (&own, &node), (self.steady, &self.late), note).await;
+        answer(&transport, (&own, &node), self.steady, note).await;
     }
 }
 
@@ -149,7 +148,6 @@ pub struct Presence {
     steady: Steady,
     started: Instant,
     clocks: Mutex<Clocks>,
-    late: Tally,
 }
 
 /// Offsets from the steady clock.
@@ -168,26 +166,22 @@ struct Clocks {
 
 impl Presence {
     pub fn new(config: &Config, own: &Node) -> Self {
-        let (gateways, verifiers, steady, clocks, late) = Default::default();
+        let (gateways, verifiers, steady, clocks) = Default::default();
         let (own, config, started) = (own.clone(), config.clone(), Instant::now());
-        Self { own, config, gateways, verifiers, steady, started, clocks, late }
-    }
-
-    pub fn late_pings(&self) -> LatePings {
-        self.late.read()
+        Self { own, config, gateways, verifiers, steady, started, clocks }
     }
 
     /// Serves a link for [`PRESENCE_SERVICE`]. Only an answer to a ping counts, so that a cut in
     /// either direction shows.
     pub async fn ping(&self, mut link: Link, releases: &Releases) -> Result<(), LinkError> {
-        let log_node = self.config.nodes_with(Role::Log).find(|it| it.name == link.peer);
-        let (mut last_trip, mut waits) = (None, self.late.link_to(log_node));
+        let mut last_trip = None;
         loop {
             let next = sleep(BEAT);
             let told = last_trip.and_then(|it| self.tell(it));
             let sent_us = self.steady.now_us();
             link.sender.send(&Ping { format: releases.format(), told }).await?;
-            let Pong { role, machine, unix_us } = waits.next(link.receiver.recv()).await?;
+            let pong = timeout(SILENCE, link.receiver.recv()).await;
+            let Pong { role, machine, unix_us } = pong.map_err(std::io::Error::from)??;
             let trip = sent_us..=self.steady.now_us();
             let offset = Offset::of(unix_us..=unix_us, trip.clone());
             self.clocks.lock().survey.insert(&link.peer, &machine, offset);
@@ -216,7 +210,7 @@ impl Presence {
             }
         };
         let answer = |peer: Node| async move {
-            answer(transport, (&self.own, &peer), (self.steady, &self.late), heard).await
+            answer(transport, (&self.own, &peer), self.steady, heard).await
         };
         let listed = || self.config.nodes_with(Role::Log);
         let unlisted = || leader().filter(|node| !listed().any(|it| is_same_node(it, node)));

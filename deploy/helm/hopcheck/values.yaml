@@ -38,10 +38,6 @@ gateway:
 # No two nodes of a role share a value of this label. Leave it empty only for a trial on one machine.
 spreadBy: kubernetes.io/hostname
 
-# The label that names a machine's site. Each role's pods are spread over its values, and a shard's replicas
-# are kept in different ones. Pods must have the label too, as Kubernetes sees to from 1.35. Empty for no sites.
-siteLabel: topology.kubernetes.io/zone
-
 service:
   type: ClusterIP
   annotations: {}

@@ -185,7 +185,7 @@ fn play(
     runtime.block_on(async {
         let client = Client::new(target);
         if let Some(home) = home {
-            let now_us = client.measure_clock().await?.offset_us + hopcheck_api::unix_us();
+            let now_us = client.clock_offset_us().await?.0 + hopcheck_api::unix_us();
             let limit = check_early(now_us)?;
             let start = Instant::now() + Duration::from_micros((span_us.start - now_us) as u64);
             let running = pool(&client, home, lines, &labels, start, note);
@@ -234,8 +234,7 @@ async fn pool(
             match events.recv().await.expect("the session lasts") {
                 Event::Held { .. } => {}
                 Event::Acked { id, .. } => acked_us[id as usize] = Some(now_us()),
-                Event::Answered { verdict, .. } if verdict.reason.as_deref() == Some("owed") => {}
-                Event::Answered { id, mut verdict } | Event::Settled { id, mut verdict } => {
+                Event::Answered { id, mut verdict } => {
                     verdict.at_us = Some(labels[id as usize].at_us);
                     verdict.answered_us = Some(now_us());
                     verdict.acked_us = acked_us[id as usize].or(verdict.answered_us);

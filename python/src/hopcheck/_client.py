@@ -423,22 +423,6 @@ class Client:
                 warnings.warn("verdicts are owed, and may have that result", stacklevel=2)
             cursor = last.get("next")
 
-    def summary(
-        self,
-        *,
-        switch: str | None = None,
-        prefix: str | None = None,
-        sender: str | None = None,
-        start: At | None = None,
-        until: At | None = None,
-    ) -> list[Json]:
-        """Who changed what in a span: one line for each of the busiest senders.
-
-        Last lines with `incomplete` say that verdicts are `owed`, or where the history starts.
-        """
-        query = {"switch": switch, "prefix": prefix, "sender": sender, "from": start}
-        return self._get("history", **query, until=until, summary=True)
-
     def show(
         self,
         switch: str,
@@ -528,33 +512,6 @@ class Client:
         `verdicts_owed` or `unmodelled_switches`.
         """
         return self._get("faults", quick=quick)
-
-    def incidents(self) -> list[Json]:
-        """What is cut off or broken, the gravest first, each with its faults' ids.
-
-        It waits for no audit. Last lines with `incomplete` are as for quick `faults`.
-        """
-        return self._get("incidents")
-
-    def whatif(
-        self, *, each: Literal["link", "switch"] | None = None, drain: str | Iterable[str] = ()
-    ) -> list[Json]:
-        """What each link's or switch's failure would do, the most harmful first.
-
-        Or with `drain`, that of all the switches that fit some names or patterns, at once. It waits
-        for as long as that takes. Last lines with `incomplete` are as for `faults`.
-        """
-        drained = [("drain", it) for it in ([drain] if isinstance(drain, str) else drain)]
-        query = urlencode([("each", each)] * (each is not None) + drained)
-        return self._lines("GET", f"/v1/whatif?{query}", None, math.inf)
-
-    def labels(self) -> list[Json]:
-        return self._get("labels")
-
-    def set_labels(self, labels: Iterable[Mapping[str, Any]], *, allow_empty: bool = False) -> None:
-        """Replaces them all. Each is like `{"switch": "pod3-*", "labels": {"pod": "3"}}`."""
-        path = _path("labels", attempt=_attempt(), allow_empty=allow_empty)
-        self._lines("PUT", path, _body(labels), math.inf)
 
     def trace(
         self,

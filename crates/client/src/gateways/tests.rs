@@ -11,7 +11,6 @@ impl Scripted {
         let health = Health {
             standing: GatewayState::Settled,
             shared: Some(stub(Connection::new(channel, Default::default()))),
-            late_pings: LatePings::default(),
             epoch: 0,
         };
         let (tell, health) = watch::channel(vec![health; count]);

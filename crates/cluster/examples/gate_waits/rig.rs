@@ -95,7 +95,6 @@ impl<'a> Rig<'a> {
             replicas: VERIFIERS.len(),
             shards: Some(SHARDS),
             held_changes: 1_000_000,
-            least_round_us: 0,
             verifiers: Vec::new(),
             time: Default::default(),
         };

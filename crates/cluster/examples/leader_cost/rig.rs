@@ -42,7 +42,6 @@ impl Rig {
             replicas: 2,
             shards: Some(SHARDS),
             held_changes: 1_000_000,
-            least_round_us: 0,
             verifiers: Vec::new(),
             time: Default::default(),
         };

@@ -20,7 +20,6 @@ pub enum Order {
     Undo,
     Retirement,
     Revocation,
-    Labels,
 }
 
 impl Order {

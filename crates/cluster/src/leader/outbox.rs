@@ -66,7 +66,9 @@ pub struct Outbox {
     answers: BTreeMap<LinkId, (Vec<(Ticket, Answer)>, usize)>,
     /// The last step's that was asked for. The repeats of its lines ask one by one.
     step_answer: Option<(Position, Answer)>,
-    /// As the gateways were last told.
+    /// Answers are gathered until then, and whether that time has yet to come.
+    due_us: u64,
+    is_gathering: bool,
     spacing_us: u64,
 }
 
@@ -112,17 +114,32 @@ impl Outbox {
         self.push(Output::Verifier(link, ToVerifier::Replica(shard, message)));
     }
 
-    /// Tells the gateways how long their rounds are to be, if that is news.
-    pub fn pace<'a>(&mut self, spacing_us: u64, gateways: impl Iterator<Item = &'a LinkId>) {
+    /// Call this after each round. Answers go out at most once in `spacing_us`, and the gateways are
+    /// told to send their changes likewise.
+    pub fn pace<'a>(
+        &mut self,
+        now_us: u64,
+        spacing_us: u64,
+        gateways: impl Iterator<Item = &'a LinkId>,
+    ) {
         if std::mem::replace(&mut self.spacing_us, spacing_us) != spacing_us {
             gateways
                 .for_each(|&link| self.push(Output::Gateway(link, ToGateway::Spacing(spacing_us))));
         }
+        self.is_gathering = now_us < self.due_us;
+        if !self.is_gathering && !self.answers.is_empty() {
+            self.due_us = now_us + spacing_us;
+        }
+    }
+
+    pub fn next_answers_us(&self) -> Option<u64> {
+        (!self.answers.is_empty()).then_some(self.due_us)
     }
 
     pub fn pop(&mut self) -> Option<Output> {
         self.outputs.pop_front().or_else(|| {
-            let (link, (answers, _)) = self.answers.pop_first()?;
+            let (link, (answers, _)) =
+                self.answers.first_entry().filter(|_| !self.is_gathering)?.remove_entry();
             Some(Output::Gateway(link, ToGateway::Answers(answers)))
         })
     }

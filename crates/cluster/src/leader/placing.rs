@@ -175,7 +175,7 @@ impl Leader {
 
     /// Proposes what is due of the steps and the verdicts, together so that they share a sync.
     pub(super) fn propose_due(&mut self) {
-        let is_batch_due = self.batches.is_due(self.now_us, self.fleet.pace.round_us());
+        let is_batch_due = self.batches.is_due(self.now_us);
         if is_batch_due {
             self.propose_batch();
         }
@@ -189,7 +189,7 @@ impl Leader {
         Traffic {
             logged: Position(self.verdicts.last().0 - self.batches.open_steps()),
             has_uncommitted: self.batches.uncommitted().next().is_some(),
-            round_us: self.fleet.pace.round_us(),
+            spacing_us: self.fleet.pace.spacing_us(),
         }
     }
 
@@ -231,8 +231,7 @@ impl Leader {
 
     /// A narrower footprint than the step's own, if there is one. Call it for every step, in order.
     fn narrow(&mut self, placed: &Placed) -> Option<Footprint> {
-        let vrfs = self.network.vrf_slots();
-        self.filters.narrow(placed.position, &placed.step, vrfs).filter(|_| self.targets.is_empty())
+        self.filters.narrow(placed.position, &placed.step).filter(|_| self.targets.is_empty())
     }
 
     fn commit_steps(&mut self, through: Position) {
@@ -240,7 +239,6 @@ impl Leader {
         if let Some(position) = self.filters.poll_read(through) {
             self.outbox.push(Output::ReadFilters(position));
         }
-        let times_us = (self.now_us, self.fleet.pace.round_us());
-        self.verdicts.handle_committed(through, times_us, &self.network);
+        self.verdicts.handle_committed(through, self.now_us, &self.network);
     }
 }

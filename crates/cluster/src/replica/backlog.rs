@@ -210,7 +210,14 @@ impl Replica {
             return;
         }
         self.backlog.kept.retain(|&it| self.open.contains(it));
-        self.ensure_trail();
+        if self.backlog.trail.is_none() {
+            // The trail can't begin those again that are open already.
+            let older = Vec::from_iter(self.open.after(Position(0)).map(|it| it.position));
+            older.into_iter().for_each(|it| _ = self.keep_open(it));
+            let fork = self.fork(self.host.clone());
+            self.backlog.trail = Some(Trail::from_fork(self.host.clone(), fork));
+            (self.backlog.expires, self.backlog.has_parked) = (Duration::ZERO, false);
+        }
         let Backlog { kept, begun, .. } = &self.backlog;
         let may_go = |position: &Position| !kept.contains(position) && !begun.contains(position);
         let held = Vec::from_iter(self.open.held().filter(may_go));
@@ -237,27 +244,11 @@ impl Replica {
         }
     }
 
-    /// Sees to it that the next steps can be parked. Call it between steps.
-    pub(super) fn ensure_trail(&mut self) {
-        if self.backlog.trail.is_none() {
-            self.backlog.kept.retain(|&it| self.open.contains(it));
-            // The trail can't begin those again that are open already.
-            let older = Vec::from_iter(self.open.after(Position(0)).map(|it| it.position));
-            older.into_iter().for_each(|it| _ = self.keep_open(it));
-            let fork = self.fork(self.host.clone());
-            self.backlog.trail = Some(Trail::from_fork(self.host.clone(), fork));
-            (self.backlog.expires, self.backlog.has_parked) = (Duration::ZERO, false);
-        }
-    }
-
     /// Gives up a step's snapshot.
     pub(super) fn park(&mut self, position: Position) {
-        if self.open.close(position) {
-            self.note_parked(position);
+        if !self.open.close(position) {
+            return;
         }
-    }
-
-    pub(super) fn note_parked(&mut self, position: Position) {
         self.rechecks.forget_through(position);
         let backlog = &mut self.backlog;
         backlog.begun.remove(&position);

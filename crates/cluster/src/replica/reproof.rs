@@ -70,7 +70,7 @@ impl Reproof {
                 self.start(engine.fork().into(), clock(), move |fork| {
                     let began = clock();
                     fork.set_postponing(false);
-                    fork.reprove(|| clock() - began < PROVING);
+                    while fork.reprove() && clock() - began < PROVING {}
                     fork.set_postponing(true);
                 });
             }

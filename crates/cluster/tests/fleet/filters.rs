@@ -1,7 +1,5 @@
 //! A filter goes only to the shards in which it, or the one that it replaces, can match.
 
-use std::sync::Arc;
-
 use hopcheck_model::{Action, Change, Filter, Match, Op, Stage, VrfId};
 use rand::Rng;
 
@@ -41,25 +39,11 @@ fn random_change(world: &mut World, ring: &mut Ring) -> Change {
 
 #[test]
 fn filters_that_move_between_shards_get_the_whole_engines_verdicts_from_fewer_shards() {
-    check_with(|_| ());
-}
-
-#[test]
-fn so_do_filters_that_name_no_vrf() {
-    check_with(|filter| filter.matching.vrf = None);
-}
-
-fn check_with(alter: impl Fn(&mut Filter)) {
     for seed in 30..34 {
         let (mut world, mut ring) = start(seed, &THREE, Some(SHARDS));
         for tick in 1..=600 {
             for _ in 0..4 {
-                let mut change = random_change(&mut world, &mut ring);
-                for op in &mut change.ops {
-                    if let Op::SetFilter(filter) = op {
-                        alter(Arc::make_mut(filter));
-                    }
-                }
+                let change = random_change(&mut world, &mut ring);
                 world.submit(change);
             }
             world.tick();

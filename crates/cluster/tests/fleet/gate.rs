@@ -284,21 +284,25 @@ fn check(world: &mut World, network: &Arc<Network>, base: &[Change]) -> (usize, 
     (turned_down, expected)
 }
 
-const WAIVERS: [&str; 3] = ["a", "b", "c"];
-
-/// Grants one waiver for each kind.
-fn waive_everything(world: &mut World) {
-    for (id, expect) in WAIVERS.into_iter().zip(anything(&KINDS)) {
-        let (what, why) = ((expect, hopcheck_model::Purpose::Findings), "a test".into());
-        world.leader.grant_waiver(id.into(), what, why, u64::MAX / 2, None).unwrap();
-    }
-}
-
 #[test]
 fn a_waiver_that_comes_or_goes_while_a_change_is_judged_counts() {
     for (is_withdrawn, is_edit) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut world, _) = crate::start(1, &THREE, Some(1));
-        is_withdrawn.then(|| waive_everything(&mut world));
+        let grant = |world: &mut World| {
+            for (id, expect) in ["a", "b", "c"].into_iter().zip(anything(&KINDS)) {
+                world
+                    .leader
+                    .grant_waiver(
+                        id.into(),
+                        (expect, hopcheck_model::Purpose::Findings),
+                        "a test".into(),
+                        u64::MAX / 2,
+                        None,
+                    )
+                    .unwrap();
+            }
+        };
+        is_withdrawn.then(|| grant(&mut world));
         world.verifiers.values_mut().for_each(|it| it.paused = true);
         let back = crate::ring::set_route("10.0.2.0/24", "left");
         let change = Change::new(hopcheck_model::SwitchId(1), Seq(1), vec![back]);
@@ -310,8 +314,10 @@ fn a_waiver_that_comes_or_goes_while_a_change_is_judged_counts() {
         (!is_edit).then(|| world.submit_if_safe(change));
         (0..3).for_each(|_| world.tick());
         match is_withdrawn {
-            true => WAIVERS.iter().for_each(|id| world.leader.withdraw_waiver(id, None).unwrap()),
-            false => waive_everything(&mut world),
+            true => ["a", "b", "c"]
+                .iter()
+                .for_each(|id| world.leader.withdraw_waiver(id, None).unwrap()),
+            false => grant(&mut world),
         }
         world.verifiers.values_mut().for_each(|it| it.paused = false);
         let is_turned_down = if let Some(edit) = edit {
@@ -335,7 +341,18 @@ fn a_dry_run_counts_a_waiver_only_on_a_cut_that_has_it() {
     world.log_is_stalled = true;
     world.submit(change(0, Vec::new()));
     world.tick();
-    waive_everything(&mut world);
+    for (id, expect) in ["a", "b", "c"].into_iter().zip(anything(&KINDS)) {
+        world
+            .leader
+            .grant_waiver(
+                id.into(),
+                (expect, hopcheck_model::Purpose::Findings),
+                "a test".into(),
+                u64::MAX / 2,
+                None,
+            )
+            .unwrap();
+    }
     let back = crate::ring::set_route("10.0.2.0/24", "left");
     world.submit_step(GateMode::DryRun, vec![change(1, vec![back])]);
     (0..20).for_each(|_| world.tick());

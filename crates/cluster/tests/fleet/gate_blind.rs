@@ -211,36 +211,3 @@ fn a_vouch_leaves_a_retirement_alone() {
         assert_eq!(world.leader.status().trusted.len(), 1, "{term:?}");
     }
 }
-
-#[test]
-fn no_report_waits_for_a_walk_that_began_while_the_gate_waited_for_the_log() {
-    let mut world = ring_world();
-    let added =
-        (4..600).map(|it| format!(r#"{{"op": "add_switch", "switch": "s{it}", "transit": true}}"#));
-    world.edit(None, &[&format!(r#"{{"edits": [{}]}}"#, Vec::from_iter(added).join(","))]);
-    let pass = |world: &mut World, ticks| {
-        for _ in 0..ticks {
-            world.report_progress(3, world.leader.now_us());
-            world.tick();
-        }
-    };
-    world.report_progress(2, world.leader.now_us());
-    pass(&mut world, 200);
-    assert_eq!(world.blind(), ["s2"]);
-
-    // No round is put on top of so large a step before it is committed.
-    world.log_is_stalled = true;
-    let large = route(0, 1, "10.0.0.1", "host");
-    world.submit(Change { ops: vec![large.ops[0].clone(); 5000], ..large });
-    pass(&mut world, 2);
-    world.submit_if_safe(route(1, 1, "10.0.1.1", "host"));
-    pass(&mut world, 10);
-    world.pause_verifiers(true);
-    world.log_is_stalled = false;
-    pass(&mut world, 20);
-
-    let placed = world.leader.last_placed();
-    world.submit(route(0, 2, "10.0.4.1", "host"));
-    pass(&mut world, 5);
-    assert_eq!(world.leader.last_placed(), placed.next());
-}

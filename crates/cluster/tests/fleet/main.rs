@@ -2,7 +2,6 @@
 //! leaders die. Every verdict is compared with one engine that holds everything.
 
 mod backlogs;
-mod diffs;
 mod early_intents;
 mod filters;
 mod gaps;
@@ -32,7 +31,6 @@ mod restores;
 mod retries;
 mod ring;
 mod sign_offs;
-mod sites;
 mod slow_steps;
 mod steps;
 mod strain;
@@ -220,7 +218,7 @@ fn an_audit_outlives_the_replica_that_was_asked() {
         world.leader.take_responses(id)
     });
     let faults = responses.unwrap().parts.into_iter().flat_map(|part| match part {
-        Response::Audit(audit) | Response::PlainAudit(audit) => audit.faults,
+        Response::Audit(audit) => audit.faults,
         other => panic!("{other:?}"),
     });
     let causes: BTreeSet<String> = faults.map(|fault| fault.cause).collect();

@@ -60,7 +60,7 @@ fn an_audit_sees_its_own_cut_and_those_who_ask_meanwhile_share_the_next() {
     world.set_pools(usize::MAX);
     ring.check(&mut world);
     let mut causes = |id| match &responses(&mut world, id).parts[..] {
-        [Response::Audit(audit) | Response::PlainAudit(audit)] => {
+        [Response::Audit(audit)] => {
             BTreeSet::from_iter(audit.faults.iter().map(|it| it.cause.clone()))
         }
         other => panic!("{other:?}"),

@@ -36,13 +36,6 @@ fn sum(world: &World, count: impl Fn(&Verifier) -> usize) -> usize {
     world.verifiers.values().map(count).sum()
 }
 
-fn flap_a_port(world: &mut World, times: u64) {
-    let flap = |seq| vec![Op::SetPort { port: "right".into(), up: seq % 2 == 0 }];
-    (1..=times).for_each(|seq| {
-        world.submit(Change { ops: flap(seq), ..route(0, seq, "10.0.0.0/24", "host") })
-    });
-}
-
 /// One shard's two replicas have taken 2,000 steps, and judged none.
 fn with_a_backlog(seed: u64, room: Room) -> (World, Ring) {
     let (mut world, mut ring) = start(seed, 2, Some(1), room);
@@ -68,44 +61,13 @@ fn the_feed_waits_for_no_pool_and_one_fork_judges_what_was_parked() {
 }
 
 #[test]
-fn snapshots_hold_no_more_than_they_may_though_there_is_room_for_more_steps() {
-    let tight = Settings { work_in_order: 0, snapshot_bytes: 1 << 20, ..Settings::tiny() };
-    let roomy = Room { replayed: 256, ..Room::default() };
-    let (mut world, mut ring) = start_with(6, 2, Some(1), (tight, roomy));
-    world.set_pools(0);
-    (0..2000).for_each(|_| world.submit(ring.change()));
-    world.ticks(200);
-    // A snapshot counts for 40 KiB at least. The trail has as much room again.
-    let most = (1 << 20) / (40 << 10);
-    assert!(world.verifiers.values().all(|it| it.most_open <= most));
-    world.set_pools(20);
-    ring.check(&mut world);
-    assert!(world.verifiers.values().all(|it| it.most_open <= 2 * most));
-}
-
-#[test]
-fn a_replica_that_is_behind_tries_few_of_a_storm_of_ports_and_every_narrow_step() {
-    let room = Room::default();
-    let (mut world, mut ring) = start(7, 2, Some(1), room);
-    world.verifiers.values_mut().for_each(|it| it.is_behind = true);
-    world.set_pools(0);
-    flap_a_port(&mut world, 2000);
-    world.submit(route(2, 1, "10.0.3.0/24", "left"));
-    world.ticks(100);
-    // The standby keeps every snapshot that it takes.
-    assert!(world.verifiers.values().all(|it| it.most_open < 3 * room.wide));
-    world.set_pools(20);
-    assert!(world.verdict(2000).kinds().contains(&Kind::Loop));
-    assert!(world.leader.status().lag > 1000);
-    world.set_pools(usize::MAX);
-    ring.check(&mut world);
-}
-
-#[test]
 fn a_fresh_loop_passes_the_backlog() {
     let (mut world, _) = start(2, 2, Some(1), Room::default());
     world.set_pools(0);
-    flap_a_port(&mut world, 2000);
+    let flap = |seq| vec![Op::SetPort { port: "right".into(), up: seq % 2 == 0 }];
+    (1..=2000).for_each(|seq| {
+        world.submit(Change { ops: flap(seq), ..route(0, seq, "10.0.0.0/24", "host") })
+    });
     world.ticks(100);
     world.set_pools(20);
     world.submit(route(2, 1, "10.0.3.0/24", "left"));
@@ -153,7 +115,7 @@ fn rewrite(world: &mut World, ring: &mut Ring) -> Change {
 }
 
 /// Returns how often trails were fed, trails were built, shards were taken over from, and a node died at work.
-fn upset_a_backlog(seed: u64, has_rewrites: bool, is_behind: bool) -> [usize; 4] {
+fn upset_a_backlog(seed: u64, has_rewrites: bool) -> [usize; 4] {
     println!("seed {seed}");
     let (mut world, mut ring) = start(seed, 3, None, TINY);
     let mut counts = [0; 4];
@@ -173,7 +135,6 @@ fn upset_a_backlog(seed: u64, has_rewrites: bool, is_behind: bool) -> [usize; 4]
             let slices = [0, 0, 10, 50][world.rng.random_range(0..4)];
             verifier.slices_a_tick = if is_calm && !is_moving { usize::MAX } else { slices };
             (verifier.load, verifier.trail_loss) = (0.9, 0.05);
-            verifier.is_behind = is_behind && world.rng.random_bool(0.7);
             counts[0] += std::mem::take(&mut verifier.trails_fed);
             counts[1] += std::mem::take(&mut verifier.trails_built);
             assert!(verifier.most_open <= 2 * (TINY.kept + TINY.tried + TINY.replayed));
@@ -198,26 +159,21 @@ fn upset_a_backlog(seed: u64, has_rewrites: bool, is_behind: bool) -> [usize; 4]
     counts
 }
 
-fn upset_backlogs(has_rewrites: bool, is_behind: bool) {
+fn upset_backlogs(has_rewrites: bool) {
     let seeds = 0..std::env::var("HOPCHECK_SEEDS").map_or(8, |it| it.parse().unwrap());
     let add = |all: [usize; 4], own: [usize; 4]| std::array::from_fn(|it| all[it] + own[it]);
-    let counts = seeds.map(|seed| upset_a_backlog(seed, has_rewrites, is_behind)).fold([0; 4], add);
+    let counts = seeds.map(|seed| upset_a_backlog(seed, has_rewrites)).fold([0; 4], add);
     assert!(counts.iter().all(|&it| it >= 10), "{counts:?}");
 }
 
 #[test]
 fn deaths_and_new_cuts_in_a_backlog_change_no_verdict() {
-    upset_backlogs(false, false);
+    upset_backlogs(false);
 }
 
 #[test]
 fn nor_beside_rewrites_into_other_shards() {
-    upset_backlogs(true, false);
-}
-
-#[test]
-fn nor_if_replicas_that_are_behind_park_steps_untried() {
-    upset_backlogs(true, true);
+    upset_backlogs(true);
 }
 
 /// Gated steps are applied ahead of their positions, and rewrites bring tables that no step has.

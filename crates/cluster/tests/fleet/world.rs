@@ -65,8 +65,6 @@ pub struct Verifier {
     pub busy: f32,
     /// Whether it takes feeds more slowly than they come.
     pub is_slow: bool,
-    /// Whether it tells its replicas that feeds have been waiting.
-    pub is_behind: bool,
     /// How many ticks it takes over a question, in which it goes on reporting.
     pub question_ticks: u64,
     /// How many steps it weighs in a tick, besides.
@@ -156,7 +154,6 @@ impl World {
             replicas: REPLICAS,
             shards,
             held_changes: HELD_CHANGES,
-            least_round_us: 0,
             verifiers: Vec::new(),
             time: Default::default(),
         };
@@ -214,7 +211,7 @@ impl World {
         self.run_until("the base is loaded", |world| world.leader.has_loaded(id) == Ok(true));
     }
 
-    /// Starts a verifier with no replicas, in place of any that has this name. A machine in a site is `SITE/NAME`.
+    /// Starts a verifier with no replicas, in place of any that has this name.
     pub fn start_verifier(&mut self, name: &str, machine: &str) {
         self.kill_verifier(name);
         let verifier = Verifier {
@@ -232,7 +229,6 @@ impl World {
             found: Vec::new(),
             spared: 0,
             most_open: 0,
-            is_behind: false,
             trails_fed: 0,
             trails_built: 0,
             reproved: 0,
@@ -541,16 +537,7 @@ impl Verifier {
     fn report(&self, now_us: u64) -> Report {
         let sent_us = now_us;
         let (machine, started_us) = (self.machine.clone(), self.started_us);
-        let site = machine.split_once('/').map(|(site, _)| site.into());
-        Report {
-            site,
-            machine,
-            threads: 2,
-            busy: self.busy,
-            started_us,
-            sent_us,
-            ..Report::default()
-        }
+        Report { machine, threads: 2, busy: self.busy, started_us, sent_us, ..Report::default() }
     }
 
     fn work(&mut self, ledger: &Ledger, rng: &mut ChaCha8Rng, now_us: u64) {
@@ -709,7 +696,6 @@ impl Verifier {
                 }
                 *self.applied_lately.entry(shard).or_default() += steps_in(&feed.steps);
                 self.applied += steps_in(&feed.steps);
-                replica.set_behind(self.is_behind);
                 replica.handle_feed(&feed).into_iter().for_each(&mut send);
                 while replica.is_lacking() {
                     for message in self.inbox.iter().filter(|it| is_own(it)) {

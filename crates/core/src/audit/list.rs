@@ -157,11 +157,6 @@ impl Causes {
         sought.flat_map(|(_, found)| found.parts.keys().copied())
     }
 
-    /// Each cause, with the classes in which it has been found.
-    pub fn iter(&self) -> impl Iterator<Item = (&Cause, impl Iterator<Item = Dest>)> {
-        self.found.iter().map(|(cause, found)| (cause, found.parts.keys().copied()))
-    }
-
     pub fn into_faults(self, tables: &Tables) -> impl Iterator<Item = Fault> {
         self.found.into_iter().map(move |(cause, found)| {
             let Found { mut witness, parts, is_cut_short, unsought } = found;

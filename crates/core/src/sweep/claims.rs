@@ -74,10 +74,8 @@ pub(super) enum Claim {
     Relays(Side, PortMask),
     /// It sends to this port on these sides.
     Has(Sided<bool>, PortId),
-    /// Likewise, or else it sends over no link after the step.
+    /// Likewise, or else it sends over no link, and is as it was.
     HasOrEnds(Sided<bool>, Option<PortId>),
-    /// If it sends to the first port on either side, it sends to the second on that one's side.
-    Beside(PortId, Option<(Side, PortId)>),
     /// It lost every packet before the step.
     LostAll,
     /// The class was walked through the switch, so any member there may matter.
@@ -102,11 +100,10 @@ impl Claim {
             Self::Relays(side, ref most) => !live(side).is_empty() && live(side).is_within(most),
             Self::Has(sides, port) => has(sides, port),
             Self::HasOrEnds(sides, port) => {
-                port.is_some_and(|it| has(sides, it)) || !live(After).meets(links)
-            }
-            Self::Beside(port, spare) => {
-                let has = |(side, port)| has(Sided::from_fn(|it| it == side), port);
-                !has((Before, port)) && !has((After, port)) || spare.is_some_and(has)
+                port.is_some_and(|it| has(sides, it))
+                    || !live(After).meets(links)
+                        && (!switch.is_touched
+                            || actions.before == actions.after && live(Before) == live(After))
             }
             Self::LostAll => {
                 let does = switch.actions.get(actions.before).does;

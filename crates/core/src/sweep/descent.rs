@@ -13,7 +13,7 @@ use hopcheck_tables::{ActionId, Dest, LayerId, Side, Tables, User};
 
 use super::claims::{Claim, Claims};
 use super::local::Local;
-use super::values::{Lanes, empty};
+use super::values::empty;
 use super::{GaveUp, Run, Stop};
 use crate::Kinds;
 
@@ -43,17 +43,11 @@ pub(super) struct Listing {
 pub(super) struct Payoff {
     credit: usize,
     pub work_per_lane: usize,
-    /// About what a block of a few lanes has lately taken.
-    pub work_per_block: Option<usize>,
 }
 
 impl Default for Payoff {
     fn default() -> Self {
-        Self {
-            credit: FIRST_TRIES * WORK_PER_LANE,
-            work_per_lane: WORK_PER_LANE,
-            work_per_block: None,
-        }
+        Self { credit: FIRST_TRIES * WORK_PER_LANE, work_per_lane: WORK_PER_LANE }
     }
 }
 
@@ -73,12 +67,12 @@ impl Listing {
         (self.has_the_edits, self.scanned) = (false, 0);
     }
 
-    /// Adds all inside a prefix that may break the claims, unless that takes more than so many rules or actions.
+    /// Adds all inside a prefix that may break the claims, unless that takes more than so many rules.
     fn extend(
         &mut self,
         tables: &Tables,
         claims: &Claims,
-        (dest, most, mut most_actions): (Dest, usize, usize),
+        (dest, most): (Dest, usize),
         work: &mut usize,
     ) -> bool {
         let edits = if self.has_the_edits { &[] } else { &tables.delta.routes[..] };
@@ -90,9 +84,6 @@ impl Listing {
                 let all = own.chain([ActionId::PLACEHOLDER]);
                 all.filter(|&it| actions.get(it).user_bound() > 0).collect()
             });
-            // Those that pass are tested again for each class, so no later listing repays that.
-            let Some(left) = most_actions.checked_sub(unlisted.len()) else { return false };
-            most_actions = left;
             *work += 1 + unlisted.len() / 2;
             for &action in unlisted.iter().filter(|&&it| !claims.admit_all(tables, id, it)) {
                 failing.push((id, action));
@@ -150,7 +141,6 @@ impl<const W: usize> Run<'_, '_, '_, W> {
         self.block.store.layers.clear();
         self.local.steered.clear();
         self.descend(layers.over(dest), dest, self.sweep.inner)?;
-        self.take_the_waiting()?;
         while !self.local.steered.is_empty() {
             let mut steered = std::mem::take(&mut self.local.steered);
             steered.retain(|it| self.sweep.span.intersection(&it.range()).is_some());
@@ -163,25 +153,7 @@ impl<const W: usize> Run<'_, '_, '_, W> {
                     self.begin_with(class)?;
                 }
                 self.take_all_inside(own)?;
-                self.take_the_waiting()?;
                 self.judge()?;
-            }
-        }
-        self.judge()
-    }
-
-    /// Gives each of some classes a lane. They are in address order, and overlap the suspect.
-    pub(super) fn only(&mut self, classes: &[LayerId], work_per_block: usize) -> Result<(), Stop> {
-        let layers = &self.sweep.tables.layers;
-        self.block.store.layers.clear();
-        self.payoff.work_per_block = Some(work_per_block);
-        for &id in classes {
-            if layers.outward(id).any(|it| layers[it].notes.has_rewrites) {
-                return Err(GaveUp("rewrite").into());
-            }
-            match layers[id].parent.filter(|_| layers[id].dest.prefix.length() > self.length) {
-                Some(parent) => self.make_room(parent, 1).map(|()| self.add(id))?,
-                None => self.begin_with(id)?,
             }
         }
         self.judge()
@@ -189,24 +161,15 @@ impl<const W: usize> Run<'_, '_, '_, W> {
 
     /// Clears a layer's class, and those inside a prefix of it, which are so many.
     fn descend(&mut self, id: LayerId, dest: Dest, inner: usize) -> Result<(), Stop> {
-        if self.sweep.rewrites_inside(id) {
+        let layers = &self.sweep.tables.layers;
+        if layers.outward(id).any(|it| layers[it].notes.has_rewrites) {
             return Err(GaveUp("rewrite").into());
         }
         let left = self.argue(id, dest)?;
         if !left.is_empty() {
-            if self.shares_a_block(&self.sweep.tables.layers[id]) {
-                self.waiting.push(id);
-                return Ok(());
-            }
             self.begin_with(id)?;
             // By itself it reads less, so fewer break its claims.
-            let (is_alone, known) =
-                (inner >= self.sweep.settings.fewest_listed, self.local.claims.len());
-            let is_shared = is_alone && self.judge_and_claim(left)?.has(0);
-            if is_alone && !left.intersects(self.kinds) {
-                // It has given a witness of each kind that the arguments left.
-                self.local.claims.truncate(known);
-            } else if !is_shared {
+            if inner < self.sweep.settings.fewest_listed || !self.judge_alone(left)? {
                 return if inner > 0 { self.take_all_inside(dest) } else { Ok(()) };
             }
         }
@@ -226,45 +189,13 @@ impl<const W: usize> Run<'_, '_, '_, W> {
         self.block.check_work().map(|()| left)
     }
 
-    /// Judges the lanes for some kinds, and adds the claims. Returns those whose longer prefixes can share them.
-    fn judge_and_claim(&mut self, kinds: Kinds) -> Result<Lanes<W>, Stop> {
-        let shared = self.judge_for(kinds)?;
+    /// Judges the one lane for some kinds. If longer prefixes can share what cleared it, it adds the claims.
+    fn judge_alone(&mut self, kinds: Kinds) -> Result<bool, Stop> {
+        let is_shared = self.judge_for(kinds)?;
         let claims = &mut self.local.claims;
         claims.of_rules.extend(self.block.store.reads.iter().map(|&it| (it, Claim::Walked)));
         self.block.floor.add_claims(claims);
-        Ok(shared)
-    }
-
-    /// Judges the large layers that have waited for each other, and then what differs inside them.
-    fn take_the_waiting(&mut self) -> Result<(), Stop> {
-        let (layers, most) = (&self.sweep.tables.layers, self.most_lanes());
-        while !self.waiting.is_empty() {
-            let mut waiting = std::mem::take(&mut self.waiting);
-            waiting.sort_by_key(|&it| layers[it].parent);
-            let siblings = waiting.chunk_by(|&a, &b| layers[a].parent == layers[b].parent);
-            for own in siblings.flat_map(|it| it.chunks(most)) {
-                self.begin(layers[own[0]].parent.expect("it lies inside the suspect"))?;
-                for &id in own {
-                    self.around.clear();
-                    self.add(id);
-                }
-                self.local.claims.clear();
-                let shared = self.judge_and_claim(Kinds::all())?;
-                self.index_claims();
-                // Taking one replaces the claims.
-                let exceptions = Vec::from_iter(own.iter().enumerate().map(|(lane, &id)| {
-                    let (dest, inner) = (layers[id].dest, layers[id].inner as usize);
-                    (shared.has(lane) && inner > 0).then(|| self.exceptions(dest, inner))
-                }));
-                for (&id, exceptions) in own.iter().zip(exceptions) {
-                    match exceptions {
-                        Some(all) => self.take_each(all)?,
-                        None => self.take_all_inside(layers[id].dest)?,
-                    }
-                }
-            }
-        }
-        Ok(())
+        Ok(is_shared)
     }
 
     fn take_all_inside(&mut self, dest: Dest) -> Result<(), Stop> {
@@ -276,19 +207,8 @@ impl<const W: usize> Run<'_, '_, '_, W> {
         if inner == 0 || self.local.claims.is_siteless {
             return Ok(());
         }
-        self.index_claims();
-        let exceptions = self.exceptions(dest, inner);
-        self.take_each(exceptions)
-    }
-
-    fn index_claims(&mut self) {
-        self.local.claims.index(self.sweep.tables);
-        self.block.gates.work += self.local.claims.len().iter().sum::<usize>() / 2;
-    }
-
-    fn take_each(&mut self, exceptions: Vec<LayerId>) -> Result<(), Stop> {
         let layers = &self.sweep.tables.layers;
-        for id in exceptions {
+        for id in self.exceptions(dest, inner) {
             if self.take(id)? && layers[id].inner > 0 {
                 self.take_all_inside(layers[id].dest)?;
             }
@@ -332,11 +252,12 @@ impl<const W: usize> Run<'_, '_, '_, W> {
     fn exceptions(&mut self, dest: Dest, inner: usize) -> Vec<LayerId> {
         let (tables, layers, span) =
             (self.sweep.tables, &self.sweep.tables.layers, self.sweep.span);
+        self.local.claims.index(tables);
         let (claims, work, sole) =
             (&self.local.claims, &mut self.block.gates.work, sole_switch(tables));
+        *work += claims.len().iter().sum::<usize>() / 2;
         let mut found = Vec::new();
         let look = |id: LayerId, found: &mut Vec<LayerId>, work: &mut usize| {
-            // It has no change. One with longer prefixes is better left to `passes_over`, which spares those too.
             let is_hidden = layers[id].inner == 0
                 && sole.is_some_and(|it| tables.route(Side::After, id, it).is_some())
                 && tables.delta.routes_of(id).is_empty();
@@ -358,9 +279,8 @@ impl<const W: usize> Run<'_, '_, '_, W> {
         if scan(fewest - 1, &mut found, work).is_ok() {
             return found;
         }
-        let [most, most_actions] =
-            [inner + self.listing.scanned, inner].map(|it| it * LISTED_PER_CLASS * 16 / fewest);
-        if self.listing.extend(tables, claims, (self.sweep.dest(), most, most_actions), work) {
+        let most = (inner + self.listing.scanned) * LISTED_PER_CLASS * 16 / fewest;
+        if self.listing.extend(tables, claims, (self.sweep.dest(), most), work) {
             self.counts.listings += 1;
             found.clear();
             self.listing.visit_inside(dest, |own, id| {

@@ -8,18 +8,10 @@
 //! - **Floors by kind.** Only a kind's own sites cause it, and only those of loops lead uphill. So a state
 //!   that is no higher than those reaches none, however many other sites there are.
 //! - **One clean path.** All of a state's paths that meet no uneven site end alike, or in a fault. So one
-//!   that ends in no fault shows what they deliver and deny. It may end or stop above another changed switch:
-//!   that reaches no site, so its own argument rests only on lower states, and shows that it had its outcome.
+//!   that ends in no fault shows what they deliver and deny.
 //! - **Detours.** A link leads, at once or by one more switch, to states that the other side leads to, past
-//!   the same ACLs. That needs no proof. A new link on a cycle is a finding, so for loops no neighbour may send
-//!   to its switch.
-//!   At a switch with no entries, the detour may instead begin one hop earlier: each neighbour that sends to it
-//!   also sends to one that has the link's far end. That is so while the spines of a plane change in turn.
+//!   the same ACLs. That needs no proof. It says nothing of loops, since a new link on a cycle is a finding.
 //!   A switch that lost every packet needs none for links to switches that start all packets themselves.
-//! - **No way in.** If no neighbour sends to a switch, only its own entries meet its change. With none it loses
-//!   no entry's packet. And an entry that reaches no site of a kind has no finding of it, whatever else it reaches.
-//!
-//! A sweep for [gains](crate::Core::any_gain) takes only detours that begin at the changed switch, and a floor for loops.
 //!
 //! The step edits no filter, its switches make U-turns, and no rewrite or leak bears on the suspect. Each
 //! argument reads routes, and leaves [claims](super::claims), which the filters that forward must pass too.
@@ -45,7 +37,7 @@ const WIDEST_DETOUR: usize = 32;
 /// For so many links, detours are tried before the sites are read.
 const FEW_LINKS: usize = 4;
 /// So many sites are read before anything else, since a class may hide all those of a kind.
-pub(super) const FEW_SITES: usize = 32;
+const FEW_SITES: usize = 32;
 
 const FAULTS: Kinds = Kinds::LOOP.union(Kinds::BLACK_HOLE);
 
@@ -86,6 +78,8 @@ pub(super) struct Local<'a, 's> {
     chain: Chain,
     /// The stamp of the class's sites, once they have been read.
     class: Option<u32>,
+    /// The switches whose route has changed.
+    changed: SmallVec<[SwitchId; 2]>,
     pub work: usize,
 }
 
@@ -94,6 +88,8 @@ pub(super) struct Local<'a, 's> {
 struct Path {
     /// It must be there on these.
     sides: Sided<bool>,
+    /// Whether it must pass no link that the step has added, even beneath the floor.
+    is_old: bool,
     floor: Option<u32>,
     walk: u32,
 }
@@ -106,16 +102,6 @@ pub(super) fn may_argue(tables: &Tables, suspect: &Suspect) -> bool {
         && tables.delta.switches.iter().all(|&it| tables.switch(it).wiring(After).u_turns)
 }
 
-fn opposite(side: Side) -> Side {
-    if side == After { Before } else { After }
-}
-
-/// Whether two of a switch's ports have the same `out` ACL.
-fn leave_alike(tables: &Tables, id: SwitchId, [own, link]: [PortId; 2]) -> bool {
-    let mut lists = tables.switch(id).filters.lists(Stage::Out);
-    lists.all(|it| it.binds(Some(own)) == it.binds(Some(link)))
-}
-
 impl<'a, 's> Local<'a, 's> {
     /// Only for a sweep that has a proof, and [may argue](may_argue).
     pub fn new(sweep: Sweep<'a>, store: &'s mut Store, layer: LayerId) -> Self {
@@ -125,8 +111,8 @@ impl<'a, 's> Local<'a, 's> {
             (store.stamp, store.stamps) = (0, Vec::new());
         }
         store.stamps.resize(store.stamps.len().max(tables.switch_ids().len()), Stamps::default());
-        let chain = tables.layers.chain(layer);
-        Self { sweep, tables, proved, bounds, store, chain, class: None, work: 0 }
+        let (chain, changed) = (tables.layers.chain(layer), SmallVec::new());
+        Self { sweep, tables, proved, bounds, store, chain, class: None, changed, work: 0 }
     }
 
     /// Returns the kinds that it can't clear in a prefix of the class, and adds the claims of the others.
@@ -151,70 +137,42 @@ impl<'a, 's> Local<'a, 's> {
                 own.claim(id, Claim::Changes(change.clone()));
                 changes.extend((!change.is_within(&Change::default())).then_some((id, change)));
             }
-            for (id, change) in &changes {
-                left |= match own.sweep.seeks_gains {
-                    true => kinds.when(!own.gains_nothing(*id, change)),
-                    false => own.clear(*id, change, kinds - left),
-                };
-            }
+            own.changed.extend(changes.iter().map(|it| it.0));
+            changes.iter().for_each(|(id, change)| left |= own.clear(*id, change, kinds - left));
             let Store { claims, steered, .. } = &mut *own.store;
             left != kinds && claims.admit_filters(tables, cube, (steered, &mut own.work))
         });
-        // To a sweep that seeks gains, kinds mean nothing.
-        if holds { left } else { kinds | Kinds::all().when(self.sweep.seeks_gains) }
-    }
-
-    /// Whether one switch has no end that it lacked, and keeps its deliveries, even if nothing leads to it.
-    fn gains_nothing(&mut self, id: SwitchId, change: &Change) -> bool {
-        !(change.gains_a_loss || change.gains_an_end || change.loses_an_exit)
-            && self.has_detours(id, (After, &change.gained, true))
-            && self.has_detours(id, (Before, &change.lost, false))
-            && self.misses(id, &change.gained, Kinds::LOOP)
+        if holds { left } else { kinds }
     }
 
     /// Returns the kinds that one switch's change may have.
     fn clear(&mut self, id: SwitchId, change: &Change, kinds: Kinds) -> Kinds {
         let (Change { gained, lost, .. }, mut left) = (change, Kinds::empty());
-        let has_entries = self.tables.switch(id).wiring(After).has_entries();
-        // A loop or a dead end counts even for a header that is never delivered.
-        let Sweep { fence, suspect, .. } = self.sweep;
-        let is_fenced = fence.iter().any(|it| it.overlaps(&suspect.cube));
-        if kinds.contains(Kinds::LOOP) {
-            let by_detours =
-                |it: &mut Self| it.has_detours(id, (After, gained, is_fenced)) && it.is_avoided(id);
-            let is_old =
-                self.tries(|it| it.misses(id, gained, Kinds::LOOP)) || self.tries(by_detours);
-            left |= Kinds::LOOP.when(!is_old);
+        if kinds.contains(Kinds::LOOP) && !self.tries(|it| it.misses(id, gained, Kinds::LOOP)) {
+            left |= Kinds::LOOP;
         }
         if kinds.contains(Kinds::BLACK_HOLE) {
             let by_sites = |it: &mut Self| {
                 !(change.gains_a_loss && it.kinds_at(id).contains(Kinds::BLACK_HOLE))
                     && it.misses(id, gained, Kinds::BLACK_HOLE)
             };
+            // A dead end counts even for a header that is never delivered.
+            let Sweep { fence, suspect, .. } = self.sweep;
+            let is_fenced = fence.iter().any(|it| it.overlaps(&suspect.cube));
             let detour = (!change.gains_a_loss).then_some((After, gained, is_fenced));
             let is_old = !change.gains_a_loss && self.tries(|it| it.only_joins_others(id, gained))
-                || self.either(id, detour, by_sites)
-                || !has_entries && self.tries(|it| it.is_avoided(id));
+                || self.either(id, detour, by_sites);
             left |= Kinds::BLACK_HOLE.when(!is_old);
         }
         if !((kinds & FAULTS) - left).is_empty() {
-            let (detour, only_loops) =
-                (Some((Before, lost, false)), (kinds & FAULTS) - left == Kinds::LOOP);
-            let by_sites = |it: &mut Self| {
-                only_loops && it.is_alone_beside_losses(id, Kinds::LOOP)
-                    || it.keeps_its_deliveries(id, lost)
-            };
-            let is_kept = !change.loses_an_exit && self.either(id, detour, by_sites);
+            let detour = Some((Before, lost, false));
+            let is_kept = !change.loses_an_exit
+                && self.either(id, detour, |it| it.keeps_its_deliveries(id, lost));
             left |= (kinds & FAULTS).when(!is_kept);
         }
         if kinds.contains(Kinds::INCONSISTENT) {
             let detour = (!change.gains_an_end).then_some((After, gained, false));
-            let by_sites = |it: &mut Self| {
-                it.is_even(id)
-                    && (it.is_alone_beside_losses(id, Kinds::INCONSISTENT)
-                        || it.had_its_outcome(id, gained))
-            };
-            let is_old = self.either(id, detour, by_sites);
+            let is_old = self.either(id, detour, |it| it.had_its_outcome(id, gained));
             left |= Kinds::INCONSISTENT.when(!is_old);
         }
         left
@@ -227,17 +185,11 @@ impl<'a, 's> Local<'a, 's> {
         detour: Option<(Side, &PortMask, bool)>,
         by_sites: impl FnOnce(&mut Self) -> bool,
     ) -> bool {
-        let Some(detour @ (_, links, _)) = detour else { return self.tries(by_sites) };
-        let ahead = |own: &mut Self| own.tries(|it| it.has_detours(id, detour));
-        let around = |own: &mut Self| own.tries(|it| it.has_detours_around(id, detour));
-        let is_near = links.len() <= FEW_LINKS;
-        // Many sites take long to read, and seldom leave a floor.
-        let is_crowded = self.bounds.sites.len() > self.tables.switch(id).wiring(After).links.len();
-        is_near && ahead(self)
-            || is_crowded && around(self)
-            || self.tries(by_sites)
-            || !is_near && ahead(self)
-            || !is_crowded && around(self)
+        let by_detours = |own: &mut Self| detour.is_some_and(|it| own.has_detours(id, it));
+        match detour.is_some_and(|it| it.1.len() <= FEW_LINKS) {
+            true => self.tries(by_detours) || self.tries(by_sites),
+            false => self.tries(by_sites) || self.tries(by_detours),
+        }
     }
 
     /// An argument that fails leaves no claims.
@@ -301,12 +253,14 @@ impl Local<'_, '_> {
         if links.is_empty() {
             return true;
         }
-        let other = opposite(side);
+        let (filters, other) =
+            (&self.tables.switch(id).filters, if side == After { Before } else { After });
         let spare = self.live_links(other, id);
         links.iter().all(|link| {
-            let tables = self.tables;
-            let fit = spare.iter().filter(|&it| leave_alike(tables, id, [it, link]));
-            let end = self.peer(id, link);
+            let leaves_alike = |&own: &PortId| {
+                filters.lists(Stage::Out).all(|it| it.binds(Some(own)) == it.binds(Some(link)))
+            };
+            let (fit, end) = (spare.iter().filter(leaves_alike), self.peer(id, link));
             self.work += 1 + spare.len() / 4;
             let twin = fit.clone().find(|&it| self.arrive_alike(self.peer(id, it), end));
             let port = twin.or_else(|| {
@@ -322,52 +276,6 @@ impl Local<'_, '_> {
             let sides = Sided::from_fn(|it| it == other);
             port.is_some_and(|it| self.require(id, Claim::Has(sides, it)))
         })
-    }
-
-    /// Whether a switch has no entries, and every neighbour that sends to it has a way round it on the other
-    /// side, to all that some of its links lead to. A packet that may not turn back to the way round came from
-    /// there, and could have gone on.
-    ///
-    /// A neighbour counts even if the step takes its link away. Its own argument may have walked this switch only
-    /// as it is after the step, and so counts on losing no delivery beyond it.
-    fn has_detours_around(
-        &mut self,
-        id: SwitchId,
-        (side, links, is_fenced): (Side, &PortMask, bool),
-    ) -> bool {
-        let (tables, other) = (self.tables, opposite(side));
-        let (switch, wiring) = (tables.switch(id), tables.switch(id).wiring(After));
-        // No way round has the denials of a new link's own ACL.
-        let may_deny = side == After && switch.filters.count(Stage::Out, Shelf::Deny) > 0;
-        if wiring.has_entries() || may_deny {
-            return false;
-        }
-        let (tried, mut fitting) = (self.new_stamp(), SmallVec::<[SwitchId; 8]>::new());
-        wiring.links.iter().map(|it| wiring.peer(it)).all(|(peer, port)| {
-            if self.tries(|it| it.require(peer, Claim::Beside(port, None))) {
-                return true;
-            }
-            let (own, spare) = (tables.switch(peer).wiring(After), self.live_links(other, peer));
-            let way =
-                spare.iter().filter(|&it| leave_alike(tables, peer, [it, port])).find(|&it| {
-                    let by = own.peer(it).0;
-                    self.work += 1;
-                    let is_new = !fitting.contains(&by)
-                        && self.is_new_to(tried, by)
-                        && self.is_open(by, is_fenced)
-                        && self.tries(|own| own.leads_alike((other, by), (id, links)));
-                    fitting.extend(is_new.then_some(by));
-                    fitting.contains(&by)
-                });
-            way.is_some_and(|it| self.require(peer, Claim::Beside(port, Some((other, it)))))
-        })
-    }
-
-    /// Whether no neighbour sends to a switch, on either side.
-    fn is_avoided(&mut self, id: SwitchId) -> bool {
-        let wiring = self.tables.switch(id).wiring(After);
-        let mut ends = wiring.links.iter().map(|it| wiring.peer(it));
-        ends.all(|(peer, port)| self.require(peer, Claim::Beside(port, None)))
     }
 
     /// Whether a switch lost every packet before, and some links lead only to switches that start every packet
@@ -524,23 +432,13 @@ impl Local<'_, '_> {
 
 /// One clean path.
 impl Local<'_, '_> {
-    /// Whether no neighbour sends to a switch, and its links lead to no site of a kind. It is tried only beside
-    /// lasting losses: a clean path must pass beneath those, so every longer prefix there has to be looked at.
-    fn is_alone_beside_losses(&mut self, id: SwitchId, kind: Kinds) -> bool {
-        self.read_sites();
-        self.store.sites.iter().any(|it| it.is_lasting && it.kinds == Kinds::BLACK_HOLE)
-            && self.tries(|own| {
-                let links = own.live_links(After, id);
-                own.claim(id, Claim::Within(links.clone()));
-                own.is_avoided(id) && own.misses(id, &links, kind)
-            })
-    }
-
-    /// Whether an even switch gains no delivery and no denial, by some links or by itself.
+    /// Whether a switch gains no delivery and no denial, by some links or by itself.
     fn had_its_outcome(&mut self, id: SwitchId, gained: &PortMask) -> bool {
         // Unless the step is steady, the proof speaks only of what is there after it.
         let sides = Sided { before: true, after: !self.bounds.is_steady };
-        self.misses(id, gained, Kinds::INCONSISTENT) && self.has_a_clean_path(id, sides)
+        self.is_even(id)
+            && self.misses(id, gained, Kinds::INCONSISTENT)
+            && self.has_a_clean_path(id, sides)
     }
 
     /// Whether a switch still delivers all that it did by some links.
@@ -560,12 +458,19 @@ impl Local<'_, '_> {
 
     /// Whether a path that is there on some sides leads from a switch past all uneven sites, and to no fault.
     fn has_a_clean_path(&mut self, id: SwitchId, sides: Sided<bool>) -> bool {
-        let path = Path { sides, floor: self.floor(Kinds::all()), walk: self.new_stamp() };
-        let known = self.store.claims.stops.len();
+        // A longer prefix may have fewer changed switches, but no more.
+        let others =
+            SmallVec::<[_; 2]>::from_iter(self.changed.iter().copied().filter(|&it| it != id));
+        let is_old = sides.before && sides.after && !others.is_empty();
+        let heights = others.iter().filter(|_| is_old).map(|&it| self.height(it));
+        let floor = heights.min().unwrap_or(Some(u32::MAX)).min(self.floor(Kinds::all()));
+        let (path, known) =
+            (Path { sides, is_old, floor, walk: self.new_stamp() }, self.store.claims.stops.len());
         self.is_new_to(path.walk, id);
         let is_found = self.goes_on(id, path, 0);
         if is_found && self.store.claims.stops.len() > known {
             self.claim_the_floor(Kinds::all());
+            self.store.claims.lasting.extend(others.into_iter().filter(|_| is_old));
         }
         is_found
     }
@@ -584,10 +489,11 @@ impl Local<'_, '_> {
         let link = links.iter().filter(|_| depth < DEEPEST).find(|&link| {
             let peer = self.peer(id, link).0;
             let site = self.site_at(peer);
+            let may_stop = site.is_none() && !(path.is_old && self.changed.contains(&peer));
             !site.is_some_and(|it| it.contains(Kinds::INCONSISTENT))
                 && Claim::Has(sides, link).admits(tables, id, actions)
                 && self.is_new_to(path.walk, peer)
-                && (site.is_none() && self.stops_at(peer, path.floor)
+                && (may_stop && self.stops_at(peer, path.floor)
                     || self.goes_on(peer, path, depth + 1))
         });
         let claim =

@@ -18,7 +18,6 @@ use super::local;
 use super::sites::{Mark, Marks, Root, Roots, Site};
 use super::vicinity::States;
 use crate::Engine;
-use crate::altered::only_forwards;
 use crate::area::{Area, areas, clip_to};
 use crate::budget::Job;
 use crate::sets::{Bdd, MatchExcept, Set};
@@ -121,8 +120,7 @@ impl Engine {
     /// Applies a step, and says what becomes of the excuses in each class that it may bear on.
     pub fn apply_carrying(&mut self, step: &Step, carry: &Carry<impl Excused>) -> Carried {
         let shutting = step.ops().filter(|it| matches!(it.1, Op::SetPort { up: false, .. }));
-        let shutting = shutting.map(|it| it.0).collect();
-        let walk = Walk { carry, shutting, only_forwards: only_forwards(step) };
+        let walk = Walk { carry, shutting: shutting.map(|it| it.0).collect() };
         self.across(step, |plane, walker| {
             Job::Audit.run(plane, walker, |plane, walker| walk.across(plane, walker))
         })
@@ -133,7 +131,6 @@ struct Walk<'a, E> {
     carry: &'a Carry<'a, E>,
     /// The switches of which the step shuts a port.
     shutting: BTreeSet<SwitchId>,
-    only_forwards: bool,
 }
 
 impl<E: Excused> Walk<'_, E> {

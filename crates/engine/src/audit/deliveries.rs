@@ -7,12 +7,10 @@
 
 use std::iter::zip;
 
-use hopcheck_model::{End, Key, KeyRange, Match, Prefix, Scope, Step, SwitchId};
+use hopcheck_model::{End, Key, KeyRange, Match, Prefix, Scope, Stage, Step, SwitchId};
+use hopcheck_tables::ActionId;
 
 use super::extents::own_ranges;
-use super::last_hops::{
-    admits_by_port, ends_no_last_delivery, gets_every_header, neighbours_send_all,
-};
 use super::local::excused;
 use crate::Engine;
 use crate::area::{Area, Areas, areas, changed_switches, clip};
@@ -48,7 +46,16 @@ impl Engine {
 
     /// Whether it may let in by some port what it denies to its own packets.
     pub fn admits_by_port(&self, switch: SwitchId) -> bool {
-        admits_by_port(self.plane.view(Side::After), switch)
+        let ways = &self.plane.view(Side::After).config(switch).arrivals.ways;
+        let filters = &self.plane.tables.switch(switch).filters;
+        let has = |is_bound: bool, is_a_deny: bool| {
+            filters.iter(Side::After).any(|(_, entry)| {
+                let list = filters.list(entry.list);
+                (list.stage, list.ports.is_some(), entry.action == ActionId::DENY)
+                    == (Stage::In, is_bound, is_a_deny)
+            })
+        };
+        ways.len() > 1 && ways[0].acl.is_some() && has(false, true) && has(true, false)
     }
 
     /// The headers in a part of the scope that are delivered by way of a switch.
@@ -79,9 +86,6 @@ impl Engine {
         own: &mut FieldSets,
     ) -> Bounded<1> {
         self.ask(part, own, |walk| {
-            if gets_every_header(walk.walker, walk.class, switch) {
-                return [Set::NONE];
-            }
             let view = walk.class.plane.view(Side::After);
             let possible = walk.delivered(view, &states_of(view, &[switch]));
             let sure = walk.delivered_by(switch, &[Reach::Neighbours]);
@@ -252,11 +256,6 @@ impl<'a> Walk<'a> {
         self.any_delivered(&fates)
     }
 
-    /// Whether no more comes to these switches from those starts than from the nearer ones.
-    fn adds_nothing(&self, reach: Reach, view: View, switches: &[SwitchId]) -> bool {
-        matches!(reach, Reach::All) && neighbours_send_all(view, self.class, switches)
-    }
-
     fn delivered_by(&mut self, switch: SwitchId, reaches: &[Reach]) -> Set {
         let view = self.class.plane.view(Side::After);
         let mut sure = self.delivered(view, &starts_around(view, &[switch], Reach::Own));
@@ -265,9 +264,7 @@ impl<'a> Walk<'a> {
         }
         let possible = self.delivered(view, &states_of(view, &[switch]));
         for &reach in reaches {
-            if self.bdd().minus(possible, sure).is_empty()
-                || self.adds_nothing(reach, view, &[switch])
-            {
+            if self.bdd().minus(possible, sure).is_empty() {
                 break;
             }
             let (analysis, roots) = self.analyse(view, &starts_around(view, &[switch], reach));
@@ -284,9 +281,7 @@ impl<'a> Walk<'a> {
     fn ended(&mut self) -> [Set; 3] {
         let plane = self.class.plane;
         let views @ [before, after] = Side::BOTH.map(|side| plane.view(side));
-        if !views.iter().all(|it| it.network.has_vrf(self.class.dest.vrf))
-            || ends_no_last_delivery(self.walker, self.class)
-        {
+        if !views.iter().all(|it| it.network.has_vrf(self.class.dest.vrf)) {
             return [Set::NONE; 3];
         }
         // A path is the same up to its first changed switch, and few lie downstream of those.
@@ -311,15 +306,10 @@ impl<'a> Walk<'a> {
             bdd.grow_by(&mut ended, own);
             bdd.grow_by(&mut lost, spoiled);
         }
-        // A switch's own packets are a start, so what they deliver hasn't ended.
-        for (_, own) in zip(&states, &new).filter(|it| it.0.arrival.is_none()) {
-            ended = self.bdd().minus(ended, own.delivered);
-        }
-        let lost = self.bdd().and(lost, ended);
         // No packet need come to a state.
         let mut unproved = ended;
         for reach in [Reach::Own, Reach::Neighbours, Reach::All] {
-            if !unproved.is_empty() && !self.adds_nothing(reach, before, &changed) {
+            if !unproved.is_empty() {
                 let delivered = self.delivered(before, &starts_around(before, &changed, reach));
                 unproved = self.bdd().minus(unproved, delivered);
             }
@@ -330,38 +320,19 @@ impl<'a> Walk<'a> {
         let (denied, used) = (bdd.minus(ended, lost), bdd.whole_destinations(left));
         let mut harmless = bdd.and(denied, used);
         if !harmless.is_empty() {
-            harmless = self.lost_nowhere(after, harmless);
+            let starts = starts(after);
+            let (fates, mut failing) = (self.fates(after, &starts), Set::NONE);
+            let (left, bdd) = (self.any_delivered(&fates), self.bdd());
+            for (State { switch, arrival }, fate) in zip(starts, fates) {
+                bdd.grow_by(&mut failing, fate.looping);
+                if arrival.is_some() || !after.network.switch(switch).transit {
+                    bdd.grow_by(&mut failing, fate.lost);
+                }
+            }
+            let (used, unlost) = (bdd.whole_destinations(left), bdd.minus(harmless, failing));
+            harmless = bdd.and(unlost, used);
         }
         [lost, self.bdd().minus(denied, harmless), harmless]
-    }
-
-    /// Those of some headers that no start loses, and of whose destination something is delivered.
-    fn lost_nowhere(&mut self, view: View<'a>, headers: Set) -> Set {
-        let failing = |bdd: &mut Bdd, State { switch, arrival }: &State, fate: Fate| {
-            let is_an_entry = arrival.is_some() || !view.network.switch(*switch).transit;
-            bdd.or(fate.looping, if is_an_entry { fate.lost } else { Set::NONE })
-        };
-        // One dead rack loses them in every class, which spares a walk from all starts.
-        let known = starts_around(view, self.walker.last_loser.as_slice(), Reach::Own);
-        for (state, fate) in zip(&known, self.fates(view, &known)) {
-            let own = failing(self.bdd(), state, fate);
-            if self.bdd().minus(headers, own).is_empty() {
-                return Set::NONE;
-            }
-        }
-        let starts = starts(view);
-        let (fates, mut unlost) = (self.fates(view, &starts), headers);
-        for (state, &fate) in zip(&starts, &fates) {
-            let own = failing(self.bdd(), state, fate);
-            unlost = self.bdd().minus(unlost, own);
-            if unlost.is_empty() && self.bdd().minus(headers, own).is_empty() {
-                self.walker.last_loser = Some(state.switch);
-                return Set::NONE;
-            }
-        }
-        let left = self.any_delivered(&fates);
-        let used = self.bdd().whole_destinations(left);
-        self.bdd().and(unlost, used)
     }
 
     fn a_links_own(&mut self) -> Set {

@@ -7,15 +7,15 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use hopcheck_core::{Causes, KINDS, Listing};
-use hopcheck_model::{End, KeyRange, Kind, Match, Prefix, Scope, Stage, Step, SwitchId};
+use hopcheck_model::{KeyRange, Kind, Match, Prefix, Scope, Step};
 
 use super::{Excuses, search};
 use crate::Engine;
 use crate::area::{Area, clip};
 use crate::budget::Job;
 use crate::sets::{Bdd, MatchExcept, Set};
-use crate::store::{Dest, Ingress, Plane, Side};
-use crate::walk::{Class, GuardId, Walker};
+use crate::store::{Dest, Plane};
+use crate::walk::Walker;
 
 /// A set of headers: for each match of the other fields, the destinations that go with it.
 pub type Extent = BTreeMap<MatchExcept, Scope>;
@@ -25,8 +25,6 @@ const MOST_MATCHES: usize = 4096;
 /// So has one whose matches take more steps than this to find, or whose diagram is so large that they would.
 const MOST_STEPS: u64 = 4_000_000;
 const MOST_NODES: usize = 16_384;
-/// So many dead switches are tried for a class. The first nearly always does.
-const MOST_DEAD: usize = 8;
 
 impl Engine {
     /// The classes of a part of the scope in which some header has a root cause that `is_sought`, and
@@ -41,37 +39,7 @@ impl Engine {
         self.classes_beyond(part, (&kinds, None), |kind, _| kinds.contains(&kind))
     }
 
-    /// Some of the classes that would have a black hole if all their headers were wanted: those that an entry with no
-    /// live link loses at once. One dead rack does that to nearly every class, and no search is needed to see it.
-    pub fn classes_lost_by_dead_switches(&mut self, part: &Scope) -> Scope {
-        self.auditing(part, |plane, walker| {
-            let view = plane.view(Side::After);
-            let entries = plane.network().switches().filter(|it| !it.1.transit).map(|it| it.0);
-            let dead = entries.filter(|&it| view.wiring(it).live_links().is_empty());
-            let dead = Vec::from_iter(dead.take(MOST_DEAD * usize::from(plane.settings.shortcuts)));
-            let mut is_lost = |class: &Class| {
-                let mut loses_it = |&switch: &SwitchId| {
-                    let end =
-                        walker.ecmp_sets.of_route(view, class.action(Side::After, switch)).end();
-                    matches!(end, Some(End::NoRoute | End::NoLivePort))
-                        && walker.guard(view, class, Stage::In, Ingress { switch, index: 0 })
-                            == GuardId::PERMIT
-                };
-                // A local prefix excuses losses.
-                plane.local.overlapping(class.dest.vrf, class.dest.prefix).next().is_none()
-                    && dead.iter().any(&mut loses_it)
-            };
-            let areas = clip(
-                plane,
-                Area::of(plane, &Match::ANY).take_while(|_| !dead.is_empty()).collect(),
-            );
-            let classes = areas.into_iter().flat_map(|it| it.classes(plane));
-            let ranges = classes.filter(&mut is_lost).flat_map(|it| own_ranges(plane, it.dest));
-            ranges.flat_map(|it| part.within(it)).collect()
-        })
-    }
-
-    /// The same as [`Self::classes_with`] for some causes, which takes far less if there are many others. A link's own addresses
+    /// The same for some causes, which takes far less if there are many others. A link's own addresses
     /// don't count for a black hole.
     pub fn classes_of<'a>(
         &mut self,
@@ -117,7 +85,7 @@ impl Engine {
 impl Walker {
     /// Does the work on one class. `None` if that is too complex. Only classes that are can use up the budget,
     /// so no number of others does.
-    pub(crate) fn within_limits<T>(
+    pub(super) fn within_limits<T>(
         &mut self,
         plane: &Plane,
         work: impl FnOnce(&mut Self) -> Option<T>,
@@ -163,7 +131,7 @@ fn with_exceptions(bdd: &mut Bdd, set: Set, prefix: Prefix) -> Option<Matches> {
 }
 
 /// A prefix, less the classes inside it.
-pub(crate) fn own_ranges(plane: &Plane, dest: Dest) -> Vec<KeyRange> {
+pub(super) fn own_ranges(plane: &Plane, dest: Dest) -> Vec<KeyRange> {
     outside(dest.range(), plane.classes_inside(dest).map(|id| plane.dest_of(id).range()))
 }
 

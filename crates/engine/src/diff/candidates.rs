@@ -22,7 +22,7 @@ const SWEEP_SHARE: u64 = 16;
 /// The work suffices for so many classes, which therefore stay in address order.
 const MOST_UNRANKED: usize = 256;
 /// It would never suffice for more than these.
-pub(super) const MOST_RANKED: usize = 20_000;
+const MOST_RANKED: usize = 20_000;
 
 struct Candidate {
     class: LayerId,

@@ -2,17 +2,13 @@
 
 mod candidates;
 mod ends;
-mod examples;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use hopcheck_model::{End, Header, Match, Path, Reachability, Scope, Shift, Step, SwitchId, VrfId};
-use serde::{Deserialize, Serialize};
 
 use self::ends::Ends;
-use crate::altered::altered_switches;
+use crate::area::changed_switches;
 use crate::sets::Set;
 use crate::store::{Plane, Side, Sided};
 use crate::walk::{
@@ -31,23 +27,14 @@ const FIXED_WORK: usize = 5000;
 const UPSTREAM_FACTOR: usize = 4;
 
 /// What [`Engine::diff`] has found, in one scope or in several.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Diff {
     shifts: BTreeMap<(Reachability, VrfId, Vec<SwitchId>), Shift>,
     work: usize,
     incomplete: bool,
-    /// How many classes the whole network has, if the engine holds only some.
-    all_classes: u64,
-    #[serde(skip)]
-    is_unwanted: Arc<AtomicBool>,
 }
 
 impl Diff {
-    /// For one shard of a network with so many classes. It ends early, and incomplete, once it `is_unwanted`.
-    pub fn new(all_classes: u64, is_unwanted: Arc<AtomicBool>) -> Self {
-        Self { all_classes, is_unwanted, ..Self::default() }
-    }
-
     /// False if some destinations were too many, or too complex, to look at.
     pub fn is_complete(&self) -> bool {
         !self.incomplete
@@ -79,10 +66,6 @@ impl Diff {
     /// A class that is too complex, and any after the first share of work, is tried with one header. If that
     /// shows nothing, its pieces may still keep the diff complete.
     fn look_at(&mut self, walker: &mut Walker, class: &Class) -> bool {
-        if self.is_unwanted.load(Relaxed) {
-            self.incomplete = true;
-            return false;
-        }
         if self.work <= MOST_WORK
             && self.attempt(walker, class, class, class.plane.settings.work_limit)
         {
@@ -224,9 +207,7 @@ impl Engine {
     /// Applies the step, and adds what it does to the destinations in `scope`, a part of the engine's.
     pub fn diff(&mut self, step: &Step, scope: &Scope, diff: &mut Diff) {
         self.across_within(step, Some(scope), |plane, walker| {
-            if !diff.settles_for_examples(plane, walker) {
-                candidates::classes(plane, walker).find(|it| !diff.look_at(walker, it));
-            }
+            candidates::classes(plane, walker).find(|it| !diff.look_at(walker, it));
             diff.incomplete |= plane.budget.is_spent();
         });
     }
@@ -292,7 +273,7 @@ fn switches_that_may_shift(walker: &mut Walker, class: &Class, work: &mut usize)
 /// Those with a changed state whose deliveries differ. A path is the same on both sides up to its first
 /// changed state, so an entry's differ only if it comes to one of these.
 fn shifting_switches(walker: &mut Walker, class: &Class, work: &mut usize) -> Vec<SwitchId> {
-    let changed = altered_switches(class);
+    let changed = changed_switches(class);
     let pairs = changed_pairs(walker, class, &changed);
     let sides = Sided::from_fn(|side| {
         Analysis::new(walker, class.plane.view(side), class, pairs.iter().map(|pair| pair[side]))

@@ -14,6 +14,6 @@ pub(super) fn with_unmodelled(plane: &Plane, doubts: &[Doubt]) -> Mask {
     mask
 }
 
-pub(crate) fn rules(plane: &Plane) -> Mask {
+pub(super) fn rules(plane: &Plane) -> Mask {
     with_unmodelled(plane, &[])
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hopcheck_model::{Match, Target};
 
 use crate::area::Area;
-use crate::store::{Dest, Plane, Tie};
+use crate::store::{Dest, Plane};
 
 /// What the open step touches, in the shard's scope or not.
 fn touched(plane: &Plane) -> Vec<Area> {
@@ -87,12 +87,7 @@ fn close_over(plane: &Plane, mut pending: Vec<Area>) -> BTreeSet<Dest> {
         let tunnelled = ends.into_iter().flatten().flat_map(|(_, sources)| sources);
         let tied = rewrites.ties_meeting(area.dest).flat_map(|(prefix, ties)| {
             let part = area.dest.max(Dest { prefix, ..area.dest });
-            // A filter that marks one port's packets is tied to every destination, but to few headers.
-            let is_apart = move |tie: &Tie| {
-                let fields = area.focus.filter(|_| tie.keeps_vrf && plane.settings.shortcuts);
-                fields.is_some_and(|it| !rewrites.may_leave(tie.source, &it))
-            };
-            ties.filter(move |it| !is_apart(it)).map(move |tie| Target {
+            ties.map(move |tie| Target {
                 // A filter for any VRF leaves a packet in the one that it had.
                 vrf: tie.source.vrf.or(tie.keeps_vrf.then_some(part.vrf)),
                 dst: if tie.keeps_address { part.prefix } else { tie.source.dst },

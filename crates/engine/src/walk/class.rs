@@ -15,15 +15,12 @@ pub(crate) struct Level<'a> {
     plane: &'a Plane,
     pub id: LayerId,
     pub dest: Dest,
-    /// The switches whose routes are [left out](Class::without_own_routes).
-    left_out: &'a [SwitchId],
 }
 
 impl<'a> Level<'a> {
     #[inline]
     pub fn get(&self, side: Side, switch: SwitchId) -> Option<Rule> {
-        let action = self.plane.tables.route(side, self.id, switch)?;
-        (!self.left_out.contains(&switch)).then_some(Rule { switch, action })
+        self.plane.tables.route(side, self.id, switch).map(|action| Rule { switch, action })
     }
 
     /// Its routes after the open step.
@@ -57,14 +54,8 @@ impl<'a> Class<'a> {
     pub fn new(plane: &'a Plane, id: LayerId) -> Self {
         plane.budget.charge(CLASS_WORK);
         let (dest, outward) = (plane.dest_of(id), plane.tables.layers.outward(id));
-        let levels = outward.map(|id| Level { plane, id, dest: plane.dest_of(id), left_out: &[] });
+        let levels = outward.map(|id| Level { plane, id, dest: plane.dest_of(id) });
         Self { plane, id, dest, focus: None, is_whole_prefix: false, levels: levels.collect() }
-    }
-
-    /// As walks would find it if these switches had no route for its own prefix.
-    pub fn without_own_routes(mut self, switches: &'a [SwitchId]) -> Self {
-        self.levels[0].left_out = switches;
-        self
     }
 
     /// The part within `dest` of the class of the longest prefix that holds all of `dest`.

@@ -146,11 +146,6 @@ impl Graph {
         arcs
     }
 
-    /// Each strongly connected part, after those that it leads to, and whether it has a cycle.
-    pub fn components(&self) -> impl Iterator<Item = (&[VertexId], bool)> {
-        self.components.iter()
-    }
-
     pub fn endings(&self) -> &[Ending] {
         &self.endings
     }
@@ -267,7 +262,7 @@ impl Graph {
         (sets, any)
     }
 
-    pub fn endings_at(&self, vertex: VertexId) -> &[Ending] {
+    pub(super) fn endings_at(&self, vertex: VertexId) -> &[Ending] {
         let rest = &self.endings[self.endings.partition_point(|ending| ending.vertex < vertex)..];
         &rest[..rest.partition_point(|ending| ending.vertex == vertex)]
     }

@@ -74,11 +74,6 @@ pub(crate) struct Walker {
     pub graphs_given_up: u64,
     /// All that its jobs have charged to their budgets.
     pub work: u64,
-    pub credit: crate::deferred::Credit,
-    /// A switch whose own starts lost all the headers that were last asked about. It is tried first.
-    pub last_loser: Option<hopcheck_model::SwitchId>,
-    /// While a what-if screens a class: the only switches whose filters act, sorted.
-    pub heeded: Option<std::sync::Arc<[hopcheck_model::SwitchId]>>,
     room: Room,
 }
 
@@ -135,9 +130,6 @@ impl Walker {
             hits: Hits::default(),
             graphs_given_up: 0,
             work: 0,
-            credit: Default::default(),
-            last_loser: None,
-            heeded: None,
             room: Room::default(),
         }
     }
@@ -150,9 +142,6 @@ impl Walker {
     /// What the filters at an ingress of this stage do within the class.
     #[inline]
     pub fn guard(&mut self, view: View, class: &Class, stage: Stage, ingress: Ingress) -> GuardId {
-        if self.heeded.as_ref().is_some_and(|it| it.binary_search(&ingress.switch).is_err()) {
-            return GuardId::PERMIT;
-        }
         let config = view.config(ingress.switch);
         let ingresses = if stage == Stage::In { &config.arrivals } else { &config.departures };
         ingresses.ways[ingress.index as usize]

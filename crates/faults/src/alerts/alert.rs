@@ -6,14 +6,11 @@ use std::fmt;
 use hopcheck_model::{Kind, Name, NamedHeader, Position, Prefix, TrackedFault, Unmodelled};
 use serde::{Deserialize, Serialize};
 
-use super::context::{Context, INCIDENT};
 use crate::pages::Loss;
 
 pub(crate) const SHOWN_ADDRESSES: usize = 8;
 pub(super) const CLUSTER: &str = "cluster";
 pub(super) const SERIAL: &str = "serial";
-const OWN_LABELS: [&str; 7] =
-    ["alertname", "severity", "fault", "kind", "intent", "position", "rules"];
 const SHOWN_RULES: usize = 8;
 const FAULT: &str = "HopcheckFault";
 const BLIND_SPOT: &str = "HopcheckBlindSpot";
@@ -30,8 +27,6 @@ pub(crate) struct Alert {
     pub cluster: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub serial: Option<Serial>,
-    #[serde(default, skip_serializing_if = "Context::is_empty")]
-    pub context: Context,
     pub annotations: BTreeMap<String, String>,
     pub starts_ms: u64,
     /// The step that it blames.
@@ -255,22 +250,7 @@ impl Alert {
     pub fn all_labels(&self) -> BTreeMap<String, String> {
         let cluster = self.cluster.clone().map(|it| (CLUSTER.into(), it));
         let serial = self.serial.map(|it| (SERIAL.into(), it.to_string()));
-        let labels = self.context.labels.clone().into_iter().chain(self.labels.clone());
-        labels.chain(cluster).chain(serial).collect()
-    }
-
-    pub fn all_annotations(&self) -> BTreeMap<String, String> {
-        let incident = self.context.summary.clone().map(|it| (INCIDENT.into(), it));
-        self.annotations.clone().into_iter().chain(incident).collect()
-    }
-
-    /// Of one that an Alertmanager has listed: tells its own labels from those of its context.
-    pub fn with_context_apart(mut self) -> Self {
-        let is_of_a_fault = self.name() == FAULT;
-        let is_own = |name: &str| OWN_LABELS.contains(&name) || name == "switch" && !is_of_a_fault;
-        let labels = self.labels.extract_if(.., |name, _| !is_own(name)).collect();
-        self.context = Context { labels, summary: self.annotations.remove(INCIDENT) };
-        self
+        self.labels.clone().into_iter().chain(cluster).chain(serial).collect()
     }
 
     /// Tells it from all others that an outbox ever has.

@@ -4,7 +4,6 @@
 
 mod alert;
 mod blind;
-mod context;
 mod earlier;
 mod listing;
 mod notification;
@@ -52,8 +51,6 @@ pub struct Outbox {
     /// For the alerts that begin from now on.
     #[serde(skip)]
     cluster: Option<String>,
-    #[serde(skip)]
-    grouping: crate::incidents::Grouping,
     resync: Option<Resync>,
     alerts: Firing,
     /// Those that a lost part of the log had, until [`Outbox::take_losses`].
@@ -180,7 +177,7 @@ impl Outbox {
 
     /// Begins and ends alerts.
     pub fn update(&mut self, situation: &Situation) {
-        let Situation { paging, register, now_ms, .. } = *situation;
+        let Situation { paging, register, stored, now_ms, .. } = *situation;
         self.take_back(now_ms);
         self.updated_ms = now_ms.max(self.updated_ms + 1);
         let led_ms = *self.led_ms.get_or_insert(now_ms);
@@ -193,7 +190,7 @@ impl Outbox {
         // One that fires already goes on, since its end would say that it is mended.
         let fires = |it: &Alert| self.alerts.values().any(|own| own.reason == Some(it.reason()));
         due.retain(|it| !situation.is_of_maintenance(it) || fires(it));
-        self.fire(due, situation);
+        self.fire(due, (now_ms, stored));
         let ended = self.alerts.extract_if(.., |_, entry| {
             let Some((since_ms, seen)) = entry.over else { return false };
             let is_named = register.through >= seen || since_ms + NAMING_MS <= now_ms;
@@ -266,8 +263,7 @@ impl Outbox {
     }
 
     /// Gives each of these an entry, and notes that the others of this log's own are `over`.
-    fn fire(&mut self, due: Vec<Alert>, situation: &Situation) {
-        let over = (situation.now_ms, situation.stored);
+    fn fire(&mut self, due: Vec<Alert>, over: (u64, Position)) {
         let mut due = BTreeMap::from_iter(due.into_iter().map(|it| (it.reason(), it)));
         let mut lasting = Vec::new();
         for (id, entry) in &mut self.alerts {
@@ -279,9 +275,7 @@ impl Outbox {
         }
         lasting.into_iter().for_each(|(id, alert)| self.go_on(id, alert));
         let unclaimed = if due.is_empty() { BTreeMap::new() } else { self.unclaimed() };
-        let mut new = Vec::from_iter(due.into_values());
-        self.give_context(&mut new, situation);
-        for alert in new {
+        for alert in due.into_values() {
             match self.forerunner(&alert, &unclaimed) {
                 Some(id) => self.go_on(id, alert),
                 None => self.begin(alert),
@@ -312,11 +306,9 @@ impl Outbox {
         }
         entry.is_lost |= alert.is_inherited;
         // A receiver knows it by its labels.
-        let Alert { labels, cluster, serial, context, starts_ms, .. } = entry.alert.clone();
-        let earlier = replace(
-            &mut entry.alert,
-            Alert { labels, cluster, serial, context, starts_ms, ..alert },
-        );
+        let Alert { labels, cluster, serial, starts_ms, .. } = entry.alert.clone();
+        let earlier =
+            replace(&mut entry.alert, Alert { labels, cluster, serial, starts_ms, ..alert });
         let is_news = take(&mut entry.is_quiet)
             || was_lost && !entry.is_lost
             || entry.alert.says_more_than(&earlier);

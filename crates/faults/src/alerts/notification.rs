@@ -88,7 +88,7 @@ impl Notification {
             "receiver": "hopcheck",
             "groupLabels": {"alertname": name},
             "commonLabels": self.common(Alert::all_labels),
-            "commonAnnotations": self.common(Alert::all_annotations),
+            "commonAnnotations": self.common(|it| it.annotations.clone()),
             "externalURL": "",
             "sentAt": time(self.now_ms),
             "alerts": alerts.collect::<Vec<_>>(),
@@ -139,7 +139,7 @@ impl Listed {
         let starts = starts.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         let starts_ms = starts.unwrap_or_default().as_millis() as u64;
         let is_own = annotations.remove(SOURCE).is_some_and(|it| it == source);
-        let alert = Alert {
+        is_own.then_some(Alert {
             labels,
             cluster,
             serial,
@@ -148,8 +148,7 @@ impl Listed {
             loss,
             losses,
             ..Alert::default()
-        };
-        is_own.then(|| alert.with_context_apart())
+        })
     }
 }
 
@@ -171,7 +170,7 @@ fn blamed_step(alert: &Alert, ledger: &Ledger) -> Option<(Position, Option<Name>
 
 fn words(alert @ Alert { annotations, starts_ms, .. }: &Alert, ends: String) -> Value {
     let link = annotations.get(CONSOLE).map_or("", String::as_str);
-    json!({"labels": alert.all_labels(), "annotations": alert.all_annotations(), "startsAt": time(*starts_ms), "endsAt": ends, "generatorURL": link})
+    json!({"labels": alert.all_labels(), "annotations": annotations, "startsAt": time(*starts_ms), "endsAt": ends, "generatorURL": link})
 }
 
 fn time(unix_ms: u64) -> String {

@@ -360,7 +360,6 @@ impl Pages {
             is_unsure,
             grown,
             retired,
-            ..
         } = swept;
         let earlier = std::mem::replace(&mut self.debts, debts).swept().min(self.debts.swept());
         self.ahead.keep_after(self.debts.swept());

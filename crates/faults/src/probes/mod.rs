@@ -39,7 +39,7 @@ impl Probes {
         ledger: &Ledger,
         register: &mut Register,
         to: Position,
-        (most_looks, is_late): (usize, &dyn Fn() -> bool),
+        most_looks: usize,
         now_ms: u64,
     ) -> Result<(), Error> {
         let (from, network) = (register.through, network_of(ledger)?);
@@ -60,7 +60,7 @@ impl Probes {
         }
         let later = joining.values().flatten().copied();
         let mut replay = Replay::new(ledger, from, (register, &mut self.seen), later)?;
-        (replay.most_looks, replay.is_late) = (most_looks, is_late);
+        replay.most_looks = most_looks;
         replay.run(ledger, (from, to), &joining, now_ms)?;
         for id in &std::mem::take(&mut replay.touched) {
             replay.refresh(id);

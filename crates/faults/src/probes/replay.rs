@@ -5,9 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashSet;
 use hopcheck_engine::Engine;
 use hopcheck_ledger::{Error, Ledger, Placed};
-use hopcheck_model::{
-    Fault, Footprint, Header, Judgement, Key, Moment, Name, Op, Port, Position, Scope, Step,
-};
+use hopcheck_model::{Fault, Header, Judgement, Moment, Name, Op, Port, Position, Step};
 
 use super::{PROBES_PER_FAULT, causes_behind, meets};
 use crate::moments::{before, moment_of};
@@ -46,8 +44,6 @@ pub(super) struct Replay<'a> {
     looks: usize,
     /// See [`Limits::looks`](crate::Limits).
     pub most_looks: usize,
-    /// Then too it only applies steps.
-    pub is_late: &'a dyn Fn() -> bool,
 }
 
 impl<'a> Replay<'a> {
@@ -78,7 +74,6 @@ impl<'a> Replay<'a> {
             work,
             looks,
             most_looks: usize::MAX,
-            is_late: &|| false,
         })
     }
 
@@ -126,7 +121,7 @@ impl<'a> Replay<'a> {
         {
             return;
         }
-        if self.looks > self.most_looks || self.work > MOST_WORK || (self.is_late)() {
+        if self.looks > self.most_looks || self.work > MOST_WORK {
             if self.stale.len() < self.seen.len() {
                 self.stale.extend(self.seen.keys());
             }
@@ -147,24 +142,14 @@ impl<'a> Replay<'a> {
         }
         self.settle(&earlier);
         let step = self.sieve.trimmed(&placed.step);
-        // Most filters and groups are for other destinations.
-        let altered = match footprint {
-            Footprint::Everything => {
-                self.engine.apply_altering(&step, &self.engine.scope().clone())
-            }
-            Footprint::Routes(_) => {
-                self.engine.apply(&step);
-                Scope::everything()
-            }
-        };
-        let is_met = |it: &Header| meets(&footprint, it) && altered.holds(Key::of(it));
+        self.engine.apply(&step);
         // The fault may have stood before, or stand still, for a header that is no probe.
         let moment = Moment { unsure: true, ..moment_of(placed, self.engine.network(), now_ms) };
         let network = &self.engine.network().clone();
         let occasion = Occasion { judgement, given, network };
         let changed = self.changed_switches(&step);
         let mut due: BTreeSet<Header> = joining.iter().copied().collect();
-        for (&header, faults) in self.seen.iter().filter(|(header, _)| is_met(header)) {
+        for (&header, faults) in self.seen.iter().filter(|(header, _)| meets(&footprint, header)) {
             // A step off its witnesses' paths seldom ends a fault, and is seen when the replay ends.
             let mut hops = faults.iter().flatten().flat_map(|fault| fault.witness.hops());
             let is_awaited = self.awaited.contains(&header);

@@ -46,8 +46,6 @@ pub(super) struct Agenda<'a> {
     pub gains: &'a [Gain],
     /// What each harmful step moved, oldest first.
     pub harmed: &'a [Scope],
-    /// The same for all that wrote a default route, or a filter for every destination.
-    pub widely_harmed: &'a Scope,
     pub watches: &'a [Scope],
     pub waivers: &'a [Expect],
     pub excuses: &'a [Excuse],
@@ -305,7 +303,7 @@ impl Auditor<'_> {
         }
         let (older, newest) =
             self.agenda.harmed.split_at(self.agenda.harmed.len().saturating_sub(MOST_GAINS));
-        for scope in newest.iter().chain([&union(older), self.agenda.widely_harmed]) {
+        for scope in newest.iter().chain([&union(older)]) {
             let faults = self.list(&intersection(scope, rest)).unexcused.into_iter();
             self.findings.grown.extend(faults.filter(|it| wide.contains(&it.cause)));
         }

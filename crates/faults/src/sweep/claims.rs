@@ -10,8 +10,8 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use hopcheck_engine::{MatchExcept, RuleReader};
 use hopcheck_model::{
-    Action, Filter, Hook, Key, KeyRange, Local, LocalPrefixes, Match, Name, Network, Op, Port,
-    PortSet, Prefix, Scope, Stage, SwitchId, Tables, Target, Unmodelled, VrfId,
+    Action, Filter, Hook, KeyRange, Local, LocalPrefixes, Match, Name, Network, Op, Port, PortSet,
+    Prefix, Scope, Stage, SwitchId, Tables, Target, Unmodelled, VrfId,
 };
 
 use super::ranges::{LongestMatch, destinations, intersection, outside, prefixes, union};
@@ -188,8 +188,6 @@ pub(super) struct ClaimsReader {
     local: LocalPrefixes,
     relays: BTreeMap<KeyRange, (SwitchId, Vec<Target>)>,
     switches: HashMap<SwitchId, Reading>,
-    /// By switch, the last key of the route around the present one that may claim, relay or deny.
-    ending_through: Vec<Option<Key>>,
 }
 
 #[derive(Default)]
@@ -217,29 +215,13 @@ impl RuleReader for ClaimsReader {
     fn needs_acl_entry(&self, _: SwitchId, _: &Name) -> bool {
         false
     }
-
-    /// Any other matters only where it takes addresses from such a route.
-    fn needs_route(
-        &mut self,
-        switch: SwitchId,
-        (vrf, dst): (VrfId, Prefix),
-        may_end: impl FnOnce() -> bool,
-    ) -> bool {
-        let ending = &mut self.ending_through[switch.index()];
-        if ending.is_some_and(|it| Key::first_of(vrf, dst) <= it) {
-            return true;
-        }
-        *ending = may_end().then(|| KeyRange::of(vrf, dst).last);
-        ending.is_some()
-    }
 }
 
 impl ClaimsReader {
     pub fn new(network: Arc<Network>, scope: Scope) -> Self {
         let (relays, switches) = Default::default();
         let local = LocalPrefixes::new(network.clone());
-        let ending_through = vec![None; network.switch_slots()];
-        Self { network, scope, local, relays, switches, ending_through }
+        Self { network, scope, local, relays, switches }
     }
 
     pub fn push(&mut self, id: SwitchId, op: &Op) {
@@ -268,7 +250,7 @@ impl ClaimsReader {
     }
 
     pub fn finish(self) -> Claims {
-        let ClaimsReader { network, scope, local, relays, switches, .. } = self;
+        let ClaimsReader { network, scope, local, relays, switches } = self;
         let (mut claims, [mut fragile, mut all_diverted, mut all_denied]) =
             (Claims::default(), <[Vec<KeyRange>; 3]>::default());
         let mut diverting = BTreeSet::new();

@@ -200,8 +200,6 @@ impl Nominations {
         // A safe step can only finish what others began.
         let touched =
             intersection(&claims.with_sources(&self.touched.scope(), now.network()), &indirect);
-        let plain = difference(&touched, &union(ended.values().chain([&relayed, &covered])));
-        let touched = difference(&touched, &self.fully_served(now, claims, &plain));
         let exposed = match self.steps.values().any(|it| it.is_suspect) {
             true => touched.clone(),
             false => intersection(
@@ -222,6 +220,8 @@ impl Nominations {
         }
 
         let mut watched = union([&failing, &blocked, &silent]);
+        let plain = difference(&watched, &union(ended.values().chain([&relayed, &covered])));
+        watched = difference(&watched, &self.fully_served(now, claims, &plain));
         self.steps.retain(|_, it| {
             it.is_suspect &= !is_empty(&watched);
             it.ended.retain(|id, _| {
@@ -473,13 +473,8 @@ pub(super) fn with_a_loss(engine: &Engine, part: &Scope) -> Scope {
         return Scope::default();
     }
     let mut wanting = engine.fork();
-    let sure = wanting.classes_lost_by_dead_switches(part);
-    let rest = &difference(part, &sure);
-    if is_empty(rest) {
-        return sure;
-    }
-    stand_in::want_all(&mut wanting, rest);
-    union([&sure, &wanting.classes_with_a_loss(rest)])
+    stand_in::want_all(&mut wanting, part);
+    wanting.classes_with_a_loss(part)
 }
 
 /// Holds every destination for which one of the faults is a black hole or a loop.

@@ -3,7 +3,7 @@
 //! The engine carries each class that a step bears on, and no header speaks for another. A step is passed over
 //! only for excuses that it can't alter: an intent's if it breaks none, and those of a switch that has no live link.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::slice::from_ref;
 
 use hopcheck_engine::{Carry, Engine, Excused, Isolated, Site};
@@ -15,7 +15,6 @@ use hopcheck_model::{
 use super::audits::{self, Agenda, Findings};
 use super::excuses::{self, Excuse, Excuses, Terms, Unread, scope_of};
 use super::headers::fields_of;
-use super::lapses::KeptTables;
 use super::ranges::{destinations, difference, intersection, union};
 use super::supply::{Source, Supplier, Unsupplied, Window, yield_now};
 use super::writes::Alteration;
@@ -61,8 +60,7 @@ pub(super) async fn audit(
         excuses.merge(more);
         has_given_up |= gives_up;
     }
-    has_given_up |=
-        excuses.review(sweep, source, (&own, sweep.at), &mut KeptTables::default()).await?;
+    has_given_up |= excuses.review(sweep, source, (&own, sweep.at)).await?;
 
     let mut usable = excuses.current.clone();
     let missed = agenda.owed.iter().filter(|it| it.is_due()).map(|it| it.scope());
@@ -133,9 +131,7 @@ impl Replay<'_> {
         (from, window): (Position, &Window),
         (part, now): (&Scope, &mut Engine),
     ) -> Result<(), Unsupplied> {
-        let network = now.network().clone();
-        let altered = self.altered_as_expected(source, (from, window), (part, &network)).await?;
-        let scope = intersection(&self.scope(altered, now), part);
+        let scope = intersection(&self.scope(window, now), part);
         if scope.ranges().is_empty()
             || !window.steps().any(|it| it.step.footprint().touches(&scope))
         {
@@ -143,8 +139,7 @@ impl Replay<'_> {
             return Ok(());
         }
         let mut engine = source.unproved_engine(scope.clone(), from, window).await?;
-        let (mut watch, mut kept) =
-            (Watch::new(&self.excuses, &engine), KeptTables::new(scope.clone()));
+        let mut watch = Watch::new(&self.excuses, &engine);
         for Placed { position, step, .. } in window.steps() {
             yield_now().await;
             let (expects, footprint) = (self.sweep.own_expects(position, &step), step.footprint());
@@ -165,16 +160,10 @@ impl Replay<'_> {
                 (&engine, &self.mended),
             );
             let (at, due) = (Position(position.0 - 1), union([&expected, &worsened]));
-            kept.note(&engine, at, &self.excuses.lapses);
-            self.has_given_up |=
-                self.excuses.review(self.sweep, source, (&due, at), &mut kept).await?;
+            self.has_given_up |= self.excuses.review(self.sweep, source, (&due, at)).await?;
             self.mended = difference(&self.mended, &due);
             let part = union(watched().chain([&expected]));
             self.take((position, &step, &expects), &mut engine, [&part, &expected]);
-            // The step's own tables may be where a lapse begins.
-            if self.excuses.lapses.iter().any(|it| it.since == position) {
-                kept.note(&engine, position, &self.excuses.lapses);
-            }
             watch = Watch::new(&self.excuses, &engine);
         }
         Ok(())
@@ -192,49 +181,19 @@ impl Replay<'_> {
         (self.excuses, self.has_given_up)
     }
 
-    /// Where the steps may bring what they expect: broken intents, and other faults.
-    async fn altered_as_expected(
-        &self,
-        source: &mut Source<'_, impl Supplier>,
-        (from, window): (Position, &Window),
-        (part, network): (&Scope, &Network),
-    ) -> Result<[Vec<Scope>; 2], Unsupplied> {
-        let (mut breaking, mut plain, mut broad) = (Vec::new(), Vec::new(), BTreeMap::new());
+    /// The destinations whose excuses the steps may alter.
+    fn scope(&self, window: &Window, now: &Engine) -> Scope {
+        let (mut plain, mut all) = (Vec::new(), Vec::new());
         for Placed { position, step, .. } in window.steps().filter(|it| it.position <= self.through)
         {
             let expects = self.sweep.own_expects(position, &step);
-            if expects.is_empty() {
-                continue;
-            }
-            let own = intersection(&expected_by(&step, &expects, network), part);
-            if self.sweep.verdicts.may_break_intents(position)
-                && expects.iter().any(|it| it.kind == Kind::Intent)
-            {
-                breaking.push(own);
-            } else if step.footprint() == Footprint::Everything && !own.ranges().is_empty() {
-                broad.insert(position, own);
-            } else {
-                plain.push(own);
+            if !expects.is_empty() {
+                let is_breaking = self.sweep.verdicts.may_break_intents(position)
+                    && expects.iter().any(|it| it.kind == Kind::Intent);
+                let own = expected_by(&step, &expects, now.network());
+                if is_breaking { &mut all } else { &mut plain }.push(own);
             }
         }
-        // A port or a filter mostly alters few classes, however much its step expects.
-        if let Some(&last) = broad.keys().next_back() {
-            let mut engine = source.unproved_engine(union(broad.values()), from, window).await?;
-            for Placed { position, step, .. } in window.steps().take_while(|it| it.position <= last)
-            {
-                yield_now().await;
-                match broad.get(&position) {
-                    Some(own) => plain.push(engine.apply_altering(&step, own)),
-                    None => engine.apply(&step),
-                }
-            }
-        }
-        Ok([breaking, plain])
-    }
-
-    /// The destinations whose excuses the steps may alter.
-    fn scope(&self, [mut all, mut plain]: [Vec<Scope>; 2], now: &Engine) -> Scope {
-        plain.retain(|it| !it.ranges().is_empty());
         all.extend((!plain.is_empty()).then(|| self.with_a_fault(now, &union(&plain))));
         let lapsed = self.excuses.lapses.iter().flat_map(|it| &it.excuses);
         union(all.iter().chain([&scope_of(self.excuses.current.iter().chain(lapsed))]))
@@ -243,20 +202,16 @@ impl Replay<'_> {
     /// The classes in which the sweep would keep an excuse.
     fn with_a_fault(&self, now: &Engine, part: &Scope) -> Scope {
         let (mut engine, part) = (now.snapshot(), &intersection(part, now.scope()));
-        // What is excused in a removed VRF waits for that to be back.
-        let (wanted, removed) = (intersection(self.wanted, part), difference(part, self.present));
-        let known = union([&engine.classes_with(part, |_, _| true), &wanted, &removed]);
-        let part = &difference(part, &known);
-        if part.ranges().is_empty() {
-            return known;
-        }
+        let counted = engine.classes_with(part, |_, _| true);
         stand_in::want_all(&mut engine, part);
         let faults = engine.audit_within(part).faults;
         let rules = BTreeSet::from_iter(
             faults.iter().filter(|it| !audits::lacks_a_route(it)).map(|it| &*it.cause),
         );
         let by_rules = engine.classes_with(part, |_, cause| rules.contains(cause));
-        union([&known, &by_rules])
+        // What is excused in a removed VRF waits for that to be back.
+        let removed = difference(part, self.present);
+        union([&counted, &by_rules, &intersection(self.wanted, part), &removed])
     }
 
     /// Applies a step. It may alter the excuses of a `part`, and its `expect` may be about some of that.

@@ -9,19 +9,15 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::slice::from_ref;
-use std::sync::Arc;
 
 use foldhash::HashSet;
 use hopcheck_engine::{Carry, Engine};
-use hopcheck_model::{Change, Intent, Kind, Op, Position, Scope, Seq, Step, SwitchId, Tables};
+use hopcheck_model::{Change, Kind, Op, Position, Scope, Seq, Step, SwitchId, Tables};
 
 use super::excuses::{self, Excuse, Excuses, Lapse, Terms, scope_of};
 use super::ranges::{difference, intersection, union};
 use super::supply::{Source, Supplier, Unsupplied};
 use super::{Sweep, Verdicts};
-
-/// A snapshot comes to hold a copy of every page that is written.
-const MOST_KEPT: usize = 64;
 
 impl Excuses {
     /// Keeps some excuses as they were at a position, unless an earlier lapse has them.
@@ -113,7 +109,6 @@ impl Excuses {
         sweep: &Sweep,
         source: &mut Source<'_, impl Supplier>,
         (part, at): (&Scope, Position),
-        kept: &mut KeptTables,
     ) -> Result<bool, Unsupplied> {
         let is_due = |it: &mut Lapse| !intersection(&it.due, part).ranges().is_empty();
         let mut due = Vec::from_iter(self.lapses.extract_if(.., is_due));
@@ -126,10 +121,7 @@ impl Excuses {
             if part.ranges().is_empty() {
                 continue;
             }
-            let (engine, step) = match kept.net_change(lapse, (&part, at)) {
-                Some(own) => own,
-                None => net_change(sweep, source, lapse, (&part, at)).await?,
-            };
+            let (engine, step) = net_change(sweep, source, lapse, (&part, at)).await?;
             let known = self.current.clone();
             self.current.extend(lapse.review((&engine, &step), (&part, &known), &mut has_given_up));
             excuses::tidy(&mut self.current);
@@ -183,107 +175,61 @@ impl Lapse {
     }
 }
 
-/// A replay's snapshots, where lapses began and where it stands. A review that has both reads no log. Each read
-/// would go through all the steps since the last checkpoint, and a busy history has reviews by the thousand.
-#[derive(Default)]
-pub(super) struct KeptTables {
-    /// What the replay keeps up to date.
-    within: Scope,
-    all: BTreeMap<Position, Engine>,
-}
-
-impl KeptTables {
-    pub fn new(within: Scope) -> Self {
-        Self { within, all: BTreeMap::new() }
-    }
-
-    /// The replay stands `at` a position.
-    pub fn note(&mut self, engine: &Engine, at: Position, lapses: &[Lapse]) {
-        self.all.retain(|since, _| lapses.iter().any(|it| it.since == *since));
-        if self.all.len() >= MOST_KEPT {
-            self.all.pop_first();
-        }
-        self.all.insert(at, engine.fork());
-    }
-
-    /// As [`net_change`]. Only the log has premises.
-    fn net_change(&self, lapse: &Lapse, (part, at): (&Scope, Position)) -> Option<(Engine, Step)> {
-        let (then, now) = (self.all.get(&lapse.since)?, self.all.get(&at)?);
-        let suffice = then.has_no_premises() && now.has_no_premises();
-        (suffice && difference(part, &self.within).ranges().is_empty()).then_some(())?;
-        let scope = union([part, &now.mirrored().scope(now.network().vrf_slots())]);
-        let mut changes = Changes::default();
-        then.read_rules(&scope, &mut |switch, op: &Op| changes.note_earlier(switch, op));
-        now.read_rules(&scope, &mut |switch, op: &Op| changes.note_later(switch, op));
-        then.read_rules(&scope, &mut |switch, op: &Op| changes.note_if_gone(switch, op));
-        Some((then.fork(), changes.into_step(lapse, now.declared_intents().clone())))
-    }
-}
-
 /// The tables as they were before the lapse, and one step that leads to those `at` a position.
 async fn net_change(
     sweep: &Sweep,
     source: &mut Source<'_, impl Supplier>,
-    lapse: &Lapse,
+    Lapse { since, edits, .. }: &Lapse,
     (part, at): (&Scope, Position),
 ) -> Result<(Engine, Step), Unsupplied> {
     let now = source.open(Scope::default(), at).await?;
     let scope = union([part, &sweep.targets().scope(now.network.vrf_slots())]);
-    let then = source.open_logged(scope.clone(), lapse.since).await?;
-    let (mut engine, mut changes) = (Engine::new(then.network, part.clone()), Changes::default());
+    let then = source.open_logged(scope.clone(), *since).await?;
+    let (mut engine, mut gone) = (Engine::new(then.network, part.clone()), HashSet::default());
     engine.mirror(&sweep.targets());
     source
         .rules(|switch, op| {
             engine.load(switch, from_ref(op));
-            changes.note_earlier(switch, op);
+            gone.insert(digest(switch, op));
         })
         .await?;
     engine.finish_load();
     engine.apply(&Step { intents: Some(then.intents), ..Step::default() });
+
+    // Only the rules that differ are kept, since a shard may have millions.
+    let mut differing = BTreeMap::<SwitchId, Difference>::new();
     source.open_logged(scope.clone(), at).await?;
-    source.rules(|switch, op| changes.note_later(switch, op)).await?;
-    source.open_logged(scope, lapse.since).await?;
-    source.rules(|switch, op| changes.note_if_gone(switch, op)).await?;
-    Ok((engine, changes.into_step(lapse, now.intents)))
+    source
+        .rules(|switch, op| {
+            if !gone.remove(&digest(switch, op)) {
+                differing.entry(switch).or_default().new.apply(op);
+            }
+        })
+        .await?;
+    source.open_logged(scope, *since).await?;
+    source
+        .rules(|switch, op| {
+            if gone.contains(&digest(switch, op)) {
+                differing.entry(switch).or_default().old.apply(op);
+            }
+        })
+        .await?;
+    let changes =
+        differing.into_iter().map(|(id, it)| Change::new(id, Seq(0), it.old.ops_to_reach(&it.new)));
+    let step = Step {
+        changes: changes.collect(),
+        edits: edits.clone(),
+        intents: Some(now.intents),
+        entangled: true,
+        ..Step::default()
+    };
+    Ok((engine, step))
 }
 
-/// It takes the earlier rules, the later ones, and the earlier ones again. Only those that differ are kept, since
-/// a shard may have millions.
 #[derive(Default)]
-struct Changes {
-    gone: HashSet<u128>,
-    /// By switch, the old rules and the new.
-    differing: BTreeMap<SwitchId, [Tables; 2]>,
-}
-
-impl Changes {
-    fn note_earlier(&mut self, switch: SwitchId, op: &Op) {
-        self.gone.insert(digest(switch, op));
-    }
-
-    fn note_later(&mut self, switch: SwitchId, op: &Op) {
-        if !self.gone.remove(&digest(switch, op)) {
-            self.differing.entry(switch).or_default()[1].apply(op);
-        }
-    }
-
-    fn note_if_gone(&mut self, switch: SwitchId, op: &Op) {
-        if self.gone.contains(&digest(switch, op)) {
-            self.differing.entry(switch).or_default()[0].apply(op);
-        }
-    }
-
-    fn into_step(self, lapse: &Lapse, intents: Arc<[Intent]>) -> Step {
-        let change =
-            |(id, [old, new]): (_, [Tables; 2])| Change::new(id, Seq(0), old.ops_to_reach(&new));
-        Step {
-            changes: self.differing.into_iter().map(change).collect(),
-            edits: lapse.edits.clone(),
-            intents: Some(intents),
-            entangled: true,
-            ..Step::default()
-        }
-    }
+struct Difference {
+    old: Tables,
+    new: Tables,
 }
 
 fn digest(switch: SwitchId, op: &Op) -> u128 {

@@ -8,8 +8,6 @@
 //! its replica, and reads the steps between from a log node. Tables that no snapshot has come from
 //! there too, which only costs time. The leader asks and joins the answers.
 //!
-//! It passes steps whose verdicts are owed. A verdict mostly just spares it work, and it says when one would have done more.
-//!
 //! No budget bounds it: much work makes a sweep late, and never alters its answer. Only a class that is
 //! too complex for the engine is left in doubt.
 //!
@@ -147,8 +145,6 @@ struct Verdicts {
     alarms: Vec<(Position, bool)>,
     /// Those of them that broke an intent, or may have.
     breaking: Vec<Position>,
-    /// Those whose verdicts are still owed. Each may have done anything.
-    owed: Vec<Position>,
     witnesses: VecDeque<Witnessed>,
 }
 
@@ -179,9 +175,6 @@ pub struct Swept {
     /// It was too complex to work out what had been delivered, or was expected.
     #[serde(default)]
     pub is_unsure: bool,
-    /// It took an owed verdict for the worst, and the real one could alter what lasts. So it mustn't be taken in.
-    #[serde(default)]
-    pub needs_owed_verdicts: bool,
     /// The faults within the steps' own destinations, for root causes whose lists are cut short.
     #[serde(default)]
     pub grown: Vec<Fault>,
@@ -227,7 +220,7 @@ impl Sweep {
         Self::up_to(ledger.head().settled(), ledger, debts, now_ms)
     }
 
-    /// Likewise up to a position, through which all verdicts are stored, if only as owed.
+    /// Likewise up to a position, through which all verdicts are stored.
     pub(crate) fn up_to(
         at: Position,
         ledger: &Ledger,
@@ -251,7 +244,6 @@ impl Sweep {
         let earlier = Verdicts::read(ledger, network, read, debts.swept)?;
         verdicts.alarms.splice(..0, earlier.alarms);
         verdicts.breaking.splice(..0, earlier.breaking);
-        verdicts.owed.splice(..0, earlier.owed);
         let mut granted = Vec::new();
         for waiver in waivers_in(head).into_iter().filter(|it| it.is_for_findings()) {
             match ledger.position_at(waiver.expires_us.saturating_add(LOGGING_US)) {
@@ -367,10 +359,6 @@ impl Verdicts {
         self.losing.binary_search(&position).is_ok()
     }
 
-    fn is_owed(&self, position: Position) -> bool {
-        self.owed.binary_search(&position).is_ok()
-    }
-
     fn is_harmful(&self, position: Position) -> bool {
         self.may_have_lost(position) || self.looping.binary_search(&position).is_ok()
     }
@@ -407,7 +395,7 @@ impl Verdicts {
         let is_breaking = !is_known || all.clone().any(|it| it.kind == Kind::Intent);
         self.breaking.extend(is_breaking.then_some(position));
         self.looping.extend(all.clone().any(|it| it.kind == Kind::Loop).then_some(position));
-        self.owed.extend((judgement.doubt == Some(Reason::Owed)).then_some(position));
+        // Only a copy from before a restore is swept past an owed step.
         if matches!(judgement.doubt, Some(Reason::TooComplex | Reason::Owed))
             || all.any(|it| it.kind == Kind::BlackHole)
         {
@@ -451,13 +439,11 @@ impl Swept {
                 broken,
                 too_complex,
                 is_unsure,
-                needs_owed_verdicts,
                 grown,
                 retired,
                 ..
             } = part?;
             whole.is_unsure |= is_unsure;
-            whole.needs_owed_verdicts |= needs_owed_verdicts;
             whole.grown.extend(grown);
             whole.retired.extend(retired);
             whole.debts.merge(debts);

@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use hopcheck_engine::RuleReader;
 use hopcheck_model::{
     Action, Edit, Filter, KeyRange, LocalPrefixes, Match, Name, Network, Op, Port, PortSet, Prefix,
-    Scope, Step, SwitchId, Tables, Unmodelled, VrfId,
+    Scope, Step, SwitchId, Tables, Unmodelled,
 };
 use xxhash_rust::xxh3::Xxh3;
 
@@ -48,13 +48,6 @@ pub(super) struct RouteMove {
 }
 
 impl RouteMove {
-    pub fn sends_a_claim_on(&self) -> bool {
-        let is_own = |it: Route| matches!(it.handling, Handling::Claims | Handling::Unmodelled);
-        self.before.is_some_and(is_own)
-            && !self.after.is_some_and(is_own)
-            && leads_on(self.after, 0)
-    }
-
     /// Whether the switch had these addresses as its own, or took them to where they belong.
     pub fn was_at_home(&self) -> bool {
         self.before.is_some_and(|it| {
@@ -115,14 +108,6 @@ impl Moves {
             .iter()
             .flat_map(|it| it.before.iter().chain(&it.after))
             .map(|it| &it.0.matching)
-    }
-
-    /// Whether a default route has moved, or a filter for all destinations.
-    pub fn are_broad(&self) -> bool {
-        let only_defaults =
-            |it: &RouteMove| it.before.iter().chain(&it.after).all(|it| it.prefix.length() == 0);
-        self.routes.iter().any(only_defaults)
-            || self.matches().any(|it| it.dst.is_none_or(|dst| dst.enclosing().length() == 0))
     }
 
     pub fn destinations(&self, network: &Network) -> Scope {
@@ -254,19 +239,6 @@ impl RuleReader for Switches {
     fn needs_acl_entry(&self, switch: SwitchId, id: &Name) -> bool {
         self.interests.get(&switch).is_some_and(|(it, _)| it.is_whole || it.filters.contains(id))
     }
-
-    fn needs_route(
-        &mut self,
-        switch: SwitchId,
-        (vrf, dst): (VrfId, Prefix),
-        _: impl FnOnce() -> bool,
-    ) -> bool {
-        let Some((interest, written)) = self.interests.get(&switch) else { return false };
-        let may_be_broad = !(interest.ports.is_empty() && interest.groups.is_empty());
-        interest.is_whole
-            || written.touches(vrf, dst)
-            || may_be_broad && self.has_broad_steps(switch)
-    }
 }
 
 impl Switches {
@@ -286,7 +258,9 @@ impl Switches {
         let is_wanted = match (op, self.interests.get(&switch)) {
             (Op::SetPort { .. }, _) => true,
             (_, None) => false,
-            (&Op::SetRoute { vrf, dst, .. }, _) => self.needs_route(switch, (vrf, dst), || true),
+            (Op::SetRoute { vrf, dst, .. }, Some((interest, written))) => {
+                interest.is_whole || written.touches(*vrf, *dst) || self.has_broad_steps(switch)
+            }
             (Op::SetFilter(it), _) => diverts(it) || self.needs_acl_entry(switch, &it.id),
             _ => true,
         };

@@ -11,7 +11,7 @@ use super::claims::{Claims, ClaimsReader, Handling, diverts};
 use super::deliveries::{self, Answers, Nominations, Said};
 use super::expected::{self, Audited};
 use super::leaks::Leaks;
-use super::moves::{Moves, RouteMove, Survey, Switches};
+use super::moves::{Moves, Survey, Switches};
 use super::owed::{Demand, Ending, Owed, joined};
 use super::owing::{Account, Occasion};
 use super::ranges::{RangeMap, destinations, difference, intersection, outside, union};
@@ -28,15 +28,11 @@ struct Past {
     unseen: Vec<Unseen>,
     /// What each step moved that brought a black hole or a loop.
     harmed: Vec<Scope>,
-    /// The broad ones share one audit, since each would take as long as the shard's.
-    widely_harmed: Scope,
     /// What a switch has come to claim, and what it had claimed before but lost for a while.
     gained: RangeMap<Arc<Moment>>,
     interrupted: RangeMap<()>,
     /// Where a filter has stopped diverting packets.
     undiverted: Vec<(Arc<Moment>, SwitchId, Match)>,
-    /// A step whose verdict is owed has sent on what its switch claimed. Only that tells a move from a loss.
-    has_an_owed_move: bool,
 }
 
 pub(super) async fn sweep(
@@ -46,7 +42,6 @@ pub(super) async fn sweep(
     let (from, own) = (sweep.debts.swept, Scope::from(source.assignment.range));
     let window = source.window(from, sweep.at, sweep.targets()).await?;
     let mut engine = source.engine(own.clone(), sweep.at, &Window::default()).await?;
-    engine.keep_more_sets();
     let network = &source.open(own.clone(), sweep.at).await?.network;
     let in_vrf = |(vrf, _)| destinations(&Match { vrf: Some(vrf), ..Match::ANY }, network);
     let scope = intersection(&own, &union(&Vec::from_iter(network.vrfs().map(in_vrf))));
@@ -104,7 +99,6 @@ pub(super) async fn sweep(
         fenced: &fenced,
         gains: &gains,
         harmed: &past.harmed,
-        widely_harmed: &past.widely_harmed,
         watches: &sweep.watches,
         waivers: &sweep.waivers,
         excuses: &[],
@@ -145,9 +139,6 @@ pub(super) async fn sweep(
         too_complex: findings.too_complex.into_iter().collect(),
         has_gap: sweep.has_gap,
         is_unsure: is_unsure || is_in_doubt,
-        // Where the engine can't say, verdicts do.
-        needs_owed_verdicts: past.has_an_owed_move
-            || (is_unsure || is_in_doubt) && !sweep.verdicts.owed.is_empty(),
         grown: findings.grown,
         retired,
     })
@@ -215,17 +206,10 @@ impl Past {
             };
             past.account.handle_step(&occasion, &moves);
             past.account.handle_leaked(&occasion, &leaked);
-            past.has_an_owed_move |= sweep.verdicts.is_owed(position)
-                && moves.routes.iter().chain(&leaked).any(RouteMove::sends_a_claim_on);
             past.note_moves(&occasion.moment, &moves);
             let is_harmful = sweep.verdicts.is_harmful(position);
             past.nominations.note(&occasion, &moves, is_harmful);
-            match is_harmful.then(|| moves.destinations(occasion.network)) {
-                Some(own) if moves.are_broad() => {
-                    past.widely_harmed = union([&past.widely_harmed, &own])
-                }
-                own => past.harmed.extend(own),
-            }
+            past.harmed.extend(is_harmful.then(|| moves.destinations(occasion.network)));
             unseen::follow(&mut past.unseen, (position, step), occasion.network);
             switches.declare(step);
         }

@@ -217,7 +217,6 @@ impl<'a, S: Supplier> Source<'a, S> {
         let scope = if self.ready(&whole, at, window).is_some() { whole } else { scope };
         let mut engine = self.engine(scope, at, window).await?;
         engine.drop_proof();
-        engine.keep_more_sets();
         Ok(engine)
     }
 

@@ -42,7 +42,7 @@ pub(super) fn join(devices: &Devices, adjacent: &BTreeSet<(Name, Name)>, links: 
                 }
             }
         }
-        let hops = crate::device::distinct_ways(&device.routes).flat_map(|it| {
+        let hops = device.routes.iter().flat_map(|it| {
             if let RouteTarget::Forward(hops) = &it.target { &hops[..] } else { &[] }
         });
         let cabled = BTreeSet::from_iter(

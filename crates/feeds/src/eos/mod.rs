@@ -271,7 +271,7 @@ fn target(device: &mut Device, route: &EosRoute) -> Result<RouteTarget, String> 
             [hop] if route.route_type == "connected" => {
                 RouteTarget::Connected(hop.interface.clone())
             }
-            _ => RouteTarget::Forward(hops.into()),
+            _ => RouteTarget::Forward(hops),
         },
         ("forward", _, Some(ends)) => {
             let vni = route.vias[0]

@@ -159,6 +159,6 @@ fn target(
         {
             Ok(RouteTarget::Connected(interface.clone()))
         }
-        _ => Ok(RouteTarget::Forward(hops.into())),
+        _ => Ok(RouteTarget::Forward(hops)),
     }
 }

@@ -286,7 +286,7 @@ pub(crate) fn tunnel_or_forward(
     let tunnels_of = |hop: &NextHop| Vec::from_iter(device.tunnels_beneath(&hop.interface));
     let tunnels = Vec::from_iter(hops.iter().map(tunnels_of));
     let Some(first) = tunnels.iter().flatten().next().filter(|_| are_on_link) else {
-        return RouteTarget::Forward(hops.into());
+        return RouteTarget::Forward(hops);
     };
     let ends = hops.iter().map(|hop| Some(hop.gateway?.to_canonical()));
     let ends = ends

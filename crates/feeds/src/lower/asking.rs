@@ -19,8 +19,7 @@ impl Device {
     /// For each port, the addresses from which it may ask for the next hops of the packets that it forwards.
     pub(super) fn arp_sources(&self) -> impl Fn(&Name) -> Vec<IpAddr> {
         let mut asking = BTreeSet::new();
-        let routes = self.routes.iter().filter(|it| it.dst.family() == Family::V4);
-        for route in crate::device::distinct_ways(routes) {
+        for route in self.routes.iter().filter(|it| it.dst.family() == Family::V4) {
             match &route.target {
                 RouteTarget::Connected(port) => _ = asking.insert(port),
                 RouteTarget::Forward(hops) => asking

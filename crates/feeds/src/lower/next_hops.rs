@@ -1,9 +1,7 @@
 //! What one route does, in the model's terms. A next hop is followed only to a device that has its address.
 
-use std::cell::RefCell;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::net::IpAddr;
-use std::sync::Arc;
 
 use hopcheck_model::{
     Action, Family, Header, Name, PortSet, Prefix, Rewrite, TunnelEnd, management_reaches,
@@ -35,11 +33,7 @@ pub(super) struct NextHops<'a> {
     parts: BTreeSet<(&'a Name, &'a Name)>,
     damaged_bridges: DamagedBridges<'a>,
     no_neighbours: NoNeighbours,
-    known: RefCell<SharedEntries>,
 }
-
-/// For routes that share their next hops. Each keeps its list, whose address is so never used again.
-type SharedEntries = HashMap<(*const [NextHop], Family), (Arc<[NextHop]>, FibEntry)>;
 
 pub(super) fn has_data_ports(device: &Device, vrf: &Name) -> bool {
     device.ports().any(|(_, it)| it.kind == InterfaceKind::Port && it.vrf() == *vrf)
@@ -98,32 +92,10 @@ impl<'a> NextHops<'a> {
             device.interfaces.iter().filter_map(|(name, it)| Some((it.part_of.as_ref()?, name)));
         let damaged_bridges = DamagedBridges::of(device);
         let (parts, no_neighbours) = (parts.collect(), NoNeighbours::of(device, vrf));
-        let known = RefCell::default();
-        NextHops {
-            device,
-            around,
-            vrf,
-            has_data_ports,
-            parts,
-            damaged_bridges,
-            no_neighbours,
-            known,
-        }
+        NextHops { device, around, vrf, has_data_ports, parts, damaged_bridges, no_neighbours }
     }
 
     pub fn entry(&self, route: &DeviceRoute) -> FibEntry {
-        match &route.target {
-            // With no gateway, it matters who has the destination.
-            RouteTarget::Forward(hops) if hops.iter().all(|it| it.gateway.is_some()) => {
-                let (mut known, key) =
-                    (self.known.borrow_mut(), (Arc::as_ptr(hops), route.dst.family()));
-                known.entry(key).or_insert_with(|| (hops.clone(), self.new_entry(route))).1.clone()
-            }
-            _ => self.new_entry(route),
-        }
-    }
-
-    fn new_entry(&self, route: &DeviceRoute) -> FibEntry {
         let named = || Exits::By(route.target.interfaces().into_iter().cloned().collect());
         let (effect, exits) = match &route.target {
             RouteTarget::Deliver => (Ok(Action::Deliver), Exits::Local),

@@ -246,7 +246,7 @@ fn target(
     if !standbys.is_empty() || route.get("fallback_to_default_route") == "true" {
         device.watch_a_primary(&hops);
     }
-    Ok(Some(RouteTarget::Forward(hops.into())))
+    Ok(Some(RouteTarget::Forward(hops)))
 }
 
 /// Until each next hop has a neighbour, the chip has only some of the route, or none.

@@ -32,7 +32,11 @@ impl Row for InterfaceRow {
     const REQUIRED: &[&str] = &["ifname", "type", "state", "master", "ipAddressList"];
     const OPTIONAL: &[&str] =
         &["adminState", "vlan", "ifindex", "macaddr", "ip6AddressList", "srcVtepIp"];
-    const ID: Option<&str> = Some("ifname");
+    type Key = Name;
+
+    fn key(&self) -> Name {
+        self.ifname.clone()
+    }
 }
 
 impl InterfaceRow {
@@ -70,7 +74,11 @@ impl Row for LldpRow {
     const TABLE: &str = "lldp";
     const REQUIRED: &[&str] = &["ifname", "peerHostname", "peerIfname"];
     const OPTIONAL: &[&str] = &["peerIfindex", "peerMacaddr"];
-    const ID: Option<&str> = Some("ifname");
+    type Key = Name;
+
+    fn key(&self) -> Name {
+        self.ifname.clone()
+    }
 }
 
 /// The device, as yet with no routes.

@@ -1,15 +1,11 @@
 //! SuzieQ's store, which has one schema for nine platforms, and loses some facts of each.
 
-mod columns;
 mod interfaces;
 mod routes;
 mod store;
 
-use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::{bail, ensure};
 use hopcheck_model::{Family, Match, Name, Prefix};
@@ -18,7 +14,7 @@ use serde::Deserialize;
 
 use self::interfaces::{InterfaceRow, LldpRow};
 use self::routes::{RouteRow, TunnelEnds};
-use self::store::{Row, Stored};
+use self::store::Row;
 use crate::device::{Device, DeviceRoute, Devices, Interface, RouteTarget, is_link_local};
 use crate::import::note_some;
 use crate::missing::doubt_routeless_vrfs;
@@ -34,16 +30,18 @@ impl Row for DeviceRow {
     const TABLE: &str = "device";
     const REQUIRED: &[&str] = &["os"];
     const OPTIONAL: &[&str] = &["status"];
-    const ID: Option<&str> = None;
+    type Key = ();
+
+    fn key(&self) {}
 }
 
 /// All that the store has of one device.
 #[derive(Default)]
 struct Polled {
-    device: Arc<DeviceRow>,
-    interfaces: Vec<Stored<InterfaceRow>>,
+    device: DeviceRow,
+    interfaces: Vec<InterfaceRow>,
     routes: Vec<RouteRow>,
-    lldp: Vec<Stored<LldpRow>>,
+    lldp: Vec<LldpRow>,
 }
 
 impl Polled {
@@ -57,14 +55,10 @@ pub fn read(dir: &Path, notes: &mut BTreeSet<String>) -> anyhow::Result<Devices>
     let described =
         polled.par_iter().map(|(name, it)| (name.clone(), interfaces::describe(name, it)));
     let mut devices: Devices = described.collect();
-    let gateways = OnceCell::new();
-    let find_gateways = || -> BTreeSet<IpAddr> {
-        let own = |it: &Polled| BTreeSet::from_iter(it.routes.iter().flat_map(RouteRow::routers));
-        polled.par_iter().flat_map_iter(|it| own(it.1)).collect()
-    };
+    let routes = polled.values().flat_map(|it| &it.routes);
+    let gateways = BTreeSet::from_iter(routes.flat_map(RouteRow::routers));
     let hosts = devices.extract_if(.., |name, it| {
-        is_a_host(it, &polled[name])
-            && it.addresses().all(|own| !gateways.get_or_init(find_gateways).contains(&own))
+        is_a_host(it, &polled[name]) && it.addresses().all(|own| !gateways.contains(&own))
     });
     let hosts = BTreeSet::from_iter(hosts.map(|it| it.0));
     polled.retain(|name, _| !hosts.contains(name));
@@ -72,13 +66,10 @@ pub fn read(dir: &Path, notes: &mut BTreeSet<String>) -> anyhow::Result<Devices>
     interfaces::hear_neighbours(&mut devices, &polled);
     let ends = TunnelEnds::of(&devices, &polled);
     let has_ipv6 = polled.values().flat_map(|it| &it.routes).any(RouteRow::is_forwarded_ipv6);
-    let both = Vec::from_iter(devices.values_mut().zip(polled.values_mut()));
-    both.into_par_iter().for_each(|(device, polled)| {
-        routes::add(device, polled, &ends);
-        doubt_what_is_not_polled(device, polled, has_ipv6);
+    devices.par_iter_mut().for_each(|(name, device)| {
+        routes::add(device, &polled[name], &ends);
+        doubt_what_is_not_polled(device, &polled[name], has_ipv6);
         device.add_own_addresses();
-        device.routes.shrink_to_fit();
-        polled.routes = Vec::new();
     });
     notes.insert(
         "SuzieQ keeps no ACLs, NAT or policy routing, so verdicts are of the routes alone".into(),
@@ -132,8 +123,7 @@ fn read_store(dir: &Path) -> anyhow::Result<BTreeMap<Name, Polled>> {
     ensure!(!all.is_empty(), "{} has no device with routes or interfaces", dir.display());
     let mut named = BTreeMap::new();
     for (host, mut polled) in all {
-        polled.device =
-            devices.remove(&host).and_then(|mut it| Some(it.pop()?.row)).unwrap_or_default();
+        polled.device = devices.remove(&host).and_then(|mut it| it.pop()).unwrap_or_default();
         polled.lldp = lldp.remove(&host).unwrap_or_default();
         ensure!(
             named.insert(host.1.clone(), polled).is_none(),

@@ -1,17 +1,16 @@
 //! The table `routes`.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
-use std::sync::Arc;
 
-use hopcheck_model::{Name, Prefix};
+use hopcheck_model::{Family, Name, Prefix};
 use serde::Deserialize;
 
 use super::Polled;
-use super::store::{Row, Stored};
+use super::store::Row;
 use crate::device::{
     DEFAULT_VRF, Device, DeviceRoute, Devices, InterfaceKind, NextHop, RouteTarget, Tunnel,
-    dead_port, gateway, host, prefixes_of,
+    dead_port, gateway, host,
 };
 use crate::special_addresses::is_forwarded;
 use crate::{files, junos};
@@ -24,13 +23,11 @@ const MOST_LOOKUPS: usize = 4;
 /// The store doesn't always name the interface on which tunnels end.
 const VTEP: Name = Name::new_static("vtep");
 
-/// Its id is its prefix.
-pub type RouteRow = Stored<RouteColumns>;
-
 #[derive(Default, PartialEq, Deserialize)]
 #[serde(default, rename_all = "camelCase")]
-pub struct RouteColumns {
+pub struct RouteRow {
     pub vrf: Name,
+    prefix: Name,
     action: Name,
     protocol: Name,
     oifs: Vec<Name>,
@@ -39,22 +36,22 @@ pub struct RouteColumns {
     hardware_programmed: Name,
 }
 
-impl Row for RouteColumns {
+impl Row for RouteRow {
     const TABLE: &str = "routes";
-    const REQUIRED: &[&str] = &["vrf", "action", "protocol", "oifs", "nexthopIps"];
+    const REQUIRED: &[&str] = &["vrf", "prefix", "action", "protocol", "oifs", "nexthopIps"];
     const OPTIONAL: &[&str] = &["metric", "hardwareProgrammed"];
-    const ID: Option<&str> = Some("prefix");
+    type Key = (Name, Name);
 
-    fn scope(&self) -> &str {
-        &self.vrf
+    fn key(&self) -> (Name, Name) {
+        (self.vrf.clone(), self.prefix.clone())
     }
 }
 
 impl RouteRow {
     pub fn is_forwarded_ipv6(&self) -> bool {
-        self.id.contains(':')
+        self.prefix.contains(':')
             && self.oifs.iter().any(|it| !it.is_empty() && it != "lo")
-            && self.id.parse().is_ok_and(is_forwarded)
+            && self.prefix.parse().is_ok_and(is_forwarded)
     }
 
     pub fn is_direct(&self) -> bool {
@@ -77,7 +74,7 @@ impl RouteRow {
 
     /// Its gateways, but for a host's own address on the route to it.
     pub fn routers(&self) -> impl Iterator<Item = IpAddr> {
-        let dst = self.id.parse().ok();
+        let dst = self.prefix.parse().ok();
         self.gateways().filter(move |&it| Some(host(it)) != dst)
     }
 
@@ -116,9 +113,6 @@ impl TunnelEnds {
     }
 }
 
-/// A row's next hops, or why they aren't known.
-type Hops = Result<Arc<[NextHop]>, String>;
-
 struct Routes<'a> {
     device: &'a Device,
     polled: &'a Polled,
@@ -138,25 +132,22 @@ pub(super) fn add(device: &mut Device, polled: &Polled, ends: &TunnelEnds) {
     }
     let mut rows = Vec::new();
     for row in polled.routes.iter().filter(|it| it.is_of_a_vrf()) {
-        match row.id.parse() {
+        match row.prefix.parse() {
             Ok(dst) => rows.extend(is_forwarded(dst).then_some((dst, row))),
-            Err(_) => files::add_unread(device, "routes", &row.id),
+            Err(_) => files::add_unread(device, "routes", &row.prefix),
         }
     }
     let by_prefix = rows.iter().map(|&(dst, row)| ((row.vrf.as_str(), dst), row)).collect();
     let routes = Routes { device, polled, ends, by_prefix };
-    let mut shared = HashMap::new();
     let read = Vec::from_iter(rows.iter().map(|&(dst, row)| {
-        let find = || routes.next_hops(row, MOST_LOOKUPS).map(Arc::from);
-        let hops = shared.entry(Arc::as_ptr(&row.row)).or_insert_with(find);
-        let target = routes.target(dst, row, hops).unwrap_or_else(RouteTarget::Unmodelled);
+        let target = routes.target(dst, row).unwrap_or_else(RouteTarget::Unmodelled);
         DeviceRoute { metric: row.metric, ..DeviceRoute::new(row.vrf.clone(), dst, target) }
     }));
     read.into_iter().for_each(|it| device.add_route(it));
 }
 
 impl Routes<'_> {
-    fn target(&self, dst: Prefix, row: &RouteRow, hops: &Hops) -> Result<RouteTarget, String> {
+    fn target(&self, dst: Prefix, row: &RouteRow) -> Result<RouteTarget, String> {
         match row.action.as_str() {
             "forward" if row.metric == UNREACHABLE_METRIC => return Ok(RouteTarget::Missing),
             "forward" if row.protocol == "local" && dst.length() == dst.family().width() => {
@@ -181,7 +172,7 @@ impl Routes<'_> {
                 _ => self.tunnel(row),
             };
         }
-        let hops = hops.clone()?;
+        let hops = self.next_hops(row, MOST_LOOKUPS)?;
         let port = |hop: &NextHop| self.device.interfaces.get(&hop.interface);
         let is_management = |hop| port(hop).is_some_and(|it| it.kind == InterfaceKind::Management);
         if row.hardware_programmed == "False" && !hops.iter().any(is_management) {
@@ -276,7 +267,9 @@ impl Routes<'_> {
     }
 
     fn hops_to(&self, vrf: &str, gateway: IpAddr, lookups: usize) -> Result<Vec<NextHop>, String> {
-        let row = prefixes_of(gateway).find_map(|it| self.by_prefix.get(&(vrf, it)));
+        let (family, bits) = Family::split(gateway);
+        let mut around = (0..=family.width()).rev().map(|length| Prefix::new(family, bits, length));
+        let row = around.find_map(|it| self.by_prefix.get(&(vrf, it)));
         let row = row.filter(|it| it.action == "forward");
         let row = row.ok_or_else(|| format!("its gateway, {gateway}, has no route"))?;
         let mut hops = self.next_hops(row, lookups)?;

@@ -14,7 +14,6 @@ mod missing;
 mod multipath;
 mod nat;
 mod nftables;
-mod nxos;
 mod odd_text;
 mod open_bugs;
 mod openflow;

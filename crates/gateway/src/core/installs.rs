@@ -56,11 +56,6 @@ impl Core {
         (!requests.is_empty()).then_some(ToLeader::Installs(requests))
     }
 
-    /// A call that has ended does nothing, and needs no right for that.
-    pub fn may_change(&self, call: CallId, switch: &str) -> bool {
-        self.calls.get(&call).is_none_or(|it| it.settings.caller.access.may_change(switch))
-    }
-
     pub fn handle_installs(&mut self, call: CallId, installs: Vec<Install>, stage: InstallStage) {
         if stage == InstallStage::Withheld && !self.is_linked {
             return;

@@ -4,16 +4,15 @@ use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::extract::rejection::BytesRejection;
-use axum::http::StatusCode;
 use hopcheck_api::{Destination, DiffRequest, FaultsRequest, Grant, IntentsRequest};
-use hopcheck_api::{HistoryRequest, LabelsRequest, PlanRequest, TraceRequest, WaiversRequest};
+use hopcheck_api::{HistoryRequest, PlanRequest, TraceRequest, WaiversRequest};
 use hopcheck_model::At;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tonic::Status;
 
 use super::changes::read;
-use super::{Answer, Nothing, Problem, Query, Shared, lines, object};
+use super::{Answer, Nothing, Query, Shared, lines, object};
 use crate::questions::json;
 use crate::server::Peer;
 
@@ -51,7 +50,6 @@ pub(super) struct Search {
     turned_down: bool,
     limit: u32,
     cursor: String,
-    summary: bool,
 }
 
 pub(super) async fn history(
@@ -60,19 +58,8 @@ pub(super) async fn history(
     Query(search): Query<Search>,
 ) -> Answer {
     peer.must_read(&search.switch)?;
-    let Search {
-        switch,
-        prefix,
-        exact,
-        result,
-        sender,
-        from,
-        until,
-        turned_down,
-        limit,
-        cursor,
-        summary,
-    } = search;
+    let Search { switch, prefix, exact, result, sender, from, until, turned_down, limit, cursor } =
+        search;
     let request = HistoryRequest {
         switch,
         prefix,
@@ -84,7 +71,6 @@ pub(super) async fn history(
         turned_down,
         limit,
         cursor,
-        summary,
     };
     Ok(lines(gateway.patiently(gateway.questions.history(request)).await?))
 }
@@ -218,52 +204,6 @@ pub(super) async fn set_intents(
     peer.must_be_admin("replace the intents")?;
     let request = IntentsRequest { file: Some(body?), attempt, allow_empty };
     Ok(lines(gateway.questions.of(&peer).intents(request).await?))
-}
-
-/// A switch's name may have any character, so `each` and `drain` are repeated instead of listed.
-pub(super) async fn what_if(
-    State(gateway): Shared,
-    Extension(peer): Extension<Peer>,
-    Query(fields): Query<Vec<(String, String)>>,
-) -> Answer {
-    peer.must_read("")?;
-    let (mut request, mut limit) = (hopcheck_api::WhatIfRequest::default(), usize::MAX);
-    for (name, value) in fields {
-        let bad = |problem: String| Problem(StatusCode::BAD_REQUEST, problem);
-        match name.as_str() {
-            "each" => request.each.push(value),
-            "drain" => request.drain.push(value),
-            "limit" => limit = value.parse().map_err(|it| bad(format!("limit: {it}")))?,
-            _ => {
-                return Err(bad(format!(
-                    "unknown field `{name}`; give `each`, `drain` or `limit`"
-                )));
-            }
-        }
-    }
-    let mut all = gateway.patiently(gateway.questions.what_if(request)).await?;
-    let gaps = all.split_off(all.partition_point(|line| !hopcheck_api::tells_of_a_gap(line)));
-    Ok(lines(all.into_iter().take(limit).chain(gaps)))
-}
-
-pub(super) async fn incidents(State(gateway): Shared, _: Query<Nothing>) -> Answer {
-    let asking = gateway.questions.inquire(hopcheck_messages::Inquiry::Incidents);
-    Ok(lines(gateway.patiently(asking).await?))
-}
-
-pub(super) async fn labels(State(gateway): Shared, _: Query<Nothing>) -> Answer {
-    Ok(lines(gateway.patiently(gateway.questions.labels(LabelsRequest::default())).await?))
-}
-
-pub(super) async fn set_labels(
-    State(gateway): Shared,
-    Extension(peer): Extension<Peer>,
-    Query(Replacing { attempt, allow_empty }): Query<Replacing>,
-    body: Result<Bytes, BytesRejection>,
-) -> Answer {
-    peer.must_be_admin("replace the labels")?;
-    let request = LabelsRequest { file: Some(body?), attempt, allow_empty };
-    Ok(lines(gateway.questions.of(&peer).labels(request).await?))
 }
 
 #[derive(Default, Deserialize)]

@@ -3,14 +3,11 @@
 use crate::output::{Escaped, Folder, Printer, progress};
 use hopcheck_feeds::Import;
 use hopcheck_model::json::Json;
-use hopcheck_model::{Change, Network, Op, Seq, SwitchId, Tables};
-use rayon::prelude::*;
+use hopcheck_model::{Change, Network, Seq};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
 
 const OPS_PER_LINE: usize = 1000;
-/// A whole base's text may be larger than the memory.
-const SWITCHES_AT_ONCE: usize = 32;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Format {
@@ -27,8 +24,6 @@ enum Format {
     Ovs,
     /// Junos's JSON
     Junos,
-    /// Cisco NX-OS's JSON
-    Nxos,
     /// SuzieQ's Parquet store, of any of its platforms
     Suzieq,
 }
@@ -60,7 +55,6 @@ impl Args {
             Format::Sonic => hopcheck_feeds::Format::Sonic,
             Format::Ovs => hopcheck_feeds::Format::Ovs,
             Format::Junos => hopcheck_feeds::Format::Junos,
-            Format::Nxos => hopcheck_feeds::Format::Nxos,
             Format::Suzieq => hopcheck_feeds::Format::Suzieq,
         };
         let spinner = progress::spinner("importing");
@@ -68,21 +62,22 @@ impl Args {
         let Import { network, base, changes, step_sizes, notes } =
             hopcheck_feeds::import(format, &dirs)?;
         let changes = change_lines(&network, changes, &step_sizes, &self.order)?;
-        let text_of = |&(&switch, tables): &(&SwitchId, &Tables)| {
-            let line = |ops: &[Op]| {
-                format!("{}\n", Json(&network, &Change::new(switch, Seq(0), ops.into())))
-            };
-            String::from_iter(tables.to_ops().chunks(OPS_PER_LINE).map(line))
-        };
-        let switches = Vec::from_iter(&base);
-        let texts = switches.chunks(SWITCHES_AT_ONCE);
-        let texts = texts.flat_map(|some| some.par_iter().map(text_of).collect::<Vec<_>>());
+        let mut lines = Vec::new();
+        for (&switch, tables) in &base {
+            lines.extend(
+                tables
+                    .to_ops()
+                    .chunks(OPS_PER_LINE)
+                    .map(|ops| Change::new(switch, Seq(0), ops.into())),
+            );
+        }
+        let line = |change| format!("{}\n", Json(&network, change));
         let mut out = Folder::claim(&self.out, &["network.json", "base.jsonl", "changes.jsonl"])?;
         out.write(
             "network.json",
             [serde_json::to_string_pretty(&Json(&network, &network))? + "\n"],
         )?;
-        out.write("base.jsonl", texts)?;
+        out.write("base.jsonl", lines.iter().map(line))?;
         if dirs.len() > 1 {
             out.write("changes.jsonl", changes.iter().map(|it| format!("{it}\n")))?;
         }

@@ -60,7 +60,7 @@ fn status_and_metrics_say_how_each_change_was_decided() {
     }
     assert_eq!(metric(&cluster, "decided", "too_complex"), 0.0);
 
-    let args = ["status", "--shards", "--server", &cluster.server];
+    let args = ["status", "--server", &cluster.server];
     let text = crate::harness::Run::new(&cluster.folder(), &args, "").exits(0).stdout;
     let has_row = |words: &[&str]| text.lines().any(|row| words.iter().all(|it| row.contains(it)));
     assert!(has_row(&["spine1 seq 1", "exact"]) && has_row(&["proof", "%"]), "{text}");

@@ -84,10 +84,8 @@ fn verifiers_join_retire_and_die() {
         join.current_dir(cluster.dir.path()).stderr(Stdio::null());
         join.args(["verifier", "join", "extra", "--config", "cluster/cluster.toml"]);
         join.args(["--machine", "elsewhere", "--address", &format!("127.0.0.1:{port}")]);
-        let _extra = Background::start(join.args(["--site", "west"]));
+        let _extra = Background::start(&mut join);
         await_hosts(cluster, |hosts| hosts.contains("extra"));
-        let status = Run::new(cluster.dir.path(), &["status", "--server", &cluster.server], "");
-        assert!(status.stdout.contains(&format!(":{port} in west")), "{}", status.stdout);
 
         assert!(verifier(&["retire", "nobody"]).exits(2).stderr.contains("no verifier is named"));
         verifier(&["retire", "verifier1"]).exits(0);

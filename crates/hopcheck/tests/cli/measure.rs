@@ -11,8 +11,7 @@ fn part<'a>(lines: &'a [Value], name: &str) -> &'a Value {
 /// Runs a command that starts a cluster, and sees that it leaves nothing behind.
 fn with_cluster(args: &str) -> Run {
     let (dir, (port, _claim)) = (tempfile::tempdir().unwrap(), free_ports());
-    let (args, up_flags) = args.split_at(args.find(" -- ").unwrap_or(args.len()));
-    let args = format!("{args} --json --dir . --port {port}{up_flags}");
+    let args = format!("{args} --json --dir . --port {port}");
     let run = Run::new(dir.path(), &args.split(' ').collect::<Vec<_>>(), "");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
     assert!(std::net::TcpStream::connect(("127.0.0.1", port)).is_err());
@@ -95,14 +94,6 @@ fn bench_gives_each_roles_costs_and_the_waits_of_gated_changes_and_watchers_apar
     for figure in ["floor_us", "cpu_us", "allocations", "link_bytes"] {
         assert!(roles.iter().all(|role| role[figure].as_f64() > Some(0.0)), "{roles:?}");
     }
-}
-
-/// A verdict is stored a round after its change.
-#[test]
-fn a_cluster_that_is_told_to_works_in_rounds_and_answers_the_same() {
-    let lines =
-        with_cluster(&format!("bench {SMALL} --recheck 20 -- --round-ms 10")).exits(0).json();
-    assert!(part(&lines, "wave")["all"]["p50_ms"].as_f64() > Some(10.0));
 }
 
 /// Planted faults tie ungated switches' changes to gated ones that are first turned down.

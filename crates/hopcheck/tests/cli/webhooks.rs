@@ -302,7 +302,7 @@ fn after_a_restore_with_every_disk_lost_each_group_is_posted_whole() {
     assert_eq!((&pager.last["groupKey"], &pager.last["status"]), (&group, &json!("resolved")));
 }
 
-pub struct Alertmanager {
+struct Alertmanager {
     address: String,
     process: Child,
     _dir: tempfile::TempDir,
@@ -310,11 +310,8 @@ pub struct Alertmanager {
 
 impl Alertmanager {
     fn start(port: u16) -> Self {
-        Self::configured(port, "route: {receiver: nobody}\nreceivers: [{name: nobody}]\n")
-    }
-
-    pub fn configured(port: u16, config: &str) -> Self {
         let (dir, address) = (tempfile::tempdir().unwrap(), format!("127.0.0.1:{port}"));
+        let config = "route: {receiver: nobody}\nreceivers: [{name: nobody}]\n";
         std::fs::write(dir.path().join("config.yml"), config).unwrap();
         let process = Command::new("prometheus-alertmanager")
             .args(["--config.file=config.yml", "--storage.path=data", "--cluster.listen-address="])
@@ -326,7 +323,7 @@ impl Alertmanager {
         Self { address, process, _dir: dir }
     }
 
-    pub fn url(&self) -> String {
+    fn url(&self) -> String {
         format!("http://{}/api/v2/alerts", self.address)
     }
 

@@ -31,7 +31,6 @@ use writer::{Health, Submission, Writer};
 
 use crate::delays::Delays;
 use crate::folder::Folder;
-use crate::gray::Writes;
 use crate::host::{Lane, SharedHost};
 use crate::raft::{Entry, LogId, Types, Vote};
 
@@ -110,10 +109,6 @@ impl Store {
 
     pub fn delays(&self) -> &Delays {
         &self.health.delays
-    }
-
-    pub fn writes(&self) -> MutexGuard<'_, Writes> {
-        self.health.writes.lock()
     }
 
     pub fn is_disk_stalled(&self) -> bool {

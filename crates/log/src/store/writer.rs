@@ -18,7 +18,6 @@ use super::overwritten;
 use super::segments::{Segment, Segments};
 use crate::delays::{Delays, STALL};
 use crate::folder::Folder;
-use crate::gray::Writes;
 use crate::host::{Lane, is_disk_full};
 use crate::raft::Entry;
 
@@ -43,12 +42,12 @@ pub(super) struct Submission {
 pub(super) struct Health {
     pub is_full: AtomicBool,
     pub delays: Delays,
-    pub writes: Mutex<Writes>,
+    writing_since: Mutex<Option<Instant>>,
 }
 
 impl Health {
     pub fn is_stalled(&self) -> bool {
-        self.writes.lock().under_way(Instant::now()) > STALL
+        self.writing_since.lock().is_some_and(|since| since.elapsed() > STALL)
     }
 }
 
@@ -114,7 +113,7 @@ impl Writer {
             (segments.live_bytes(), segments.next_number())
         };
         if filled >= size {
-            self.health.writes.lock().begin(Instant::now());
+            *self.health.writing_since.lock() = Some(Instant::now());
             let spare = OptionFuture::from(self.spare.take()).await;
             let mut spare = spare.and_then(Result::ok);
             self.persist(|| {
@@ -142,13 +141,9 @@ impl Writer {
         loop {
             let (segments, attempt) = (self.segments.clone(), attempt());
             let work = move || attempt(&mut segments.lock());
-            self.health.writes.lock().begin(Instant::now());
+            *self.health.writing_since.lock() = Some(Instant::now());
             let result = self.folder.host.offload(Lane::Write, work).await;
-            self.health
-                .writes
-                .lock()
-                .end(Instant::now())
-                .inspect(|it| self.health.delays.note(*it));
+            self.health.writing_since.lock().take().inspect(|it| self.health.delays.note(*it));
             let is_full = result.as_ref().is_err_and(is_disk_full);
             match (self.health.is_full.swap(is_full, Ordering::Relaxed), is_full) {
                 (false, true) => tracing::error!("the disk is full; waiting for room"),

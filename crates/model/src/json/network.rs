@@ -6,20 +6,15 @@ use super::list::List;
 use super::{FileError, Malformed};
 use crate::input::Input;
 use crate::limits;
-use crate::{Edit, LabelSet, Labelling, Labels, Name, Network, SwitchId};
+use crate::{Edit, Name, Network, SwitchId};
 use serde::Deserialize;
 use std::marker::PhantomData;
 use std::path::Path;
 
 pub fn read_network(path: impl AsRef<Path>) -> Result<Network, FileError> {
-    read_labelled_network(path).map(|it| it.0)
-}
-
-pub fn read_labelled_network(path: impl AsRef<Path>) -> Result<(Network, Labels), FileError> {
     let input = Input::open(path)?;
     let place = input.name().to_owned();
-    parse_labelled_network(&input.read_all()?)
-        .map_err(|error| FileError::Malformed { place, error })
+    parse_network(&input.read_all()?).map_err(|error| FileError::Malformed { place, error })
 }
 
 type Names<'a> = List<Text<'a>, { limits::ENTRIES }>;
@@ -41,28 +36,19 @@ struct RawSwitch<'a> {
     edge_ports: Names<'a>,
     transit: bool,
     u_turns: Field<bool>,
-    labels: LabelSet,
 }
 
 /// Ids follow the order of the file.
 pub fn parse_network(text: &[u8]) -> Result<Network, Malformed> {
-    parse_labelled_network(text).map(|it| it.0)
-}
-
-pub fn parse_labelled_network(text: &[u8]) -> Result<(Network, Labels), Malformed> {
     let Object::<RawNetwork>(mut raw) = parse(text, PhantomData, |error| {
         format!("at line {}, column {}", error.line(), error.column())
     })?;
-    let (mut network, mut labels) = (Network::default(), Labels::default());
+    let mut network = Network::default();
     let vrfs = raw.vrfs.0.map_or(vec![Text("default".into())], |it| it.0);
     each("vrfs", vrfs, |vrf| network.add_vrf(&vrf.name("")?).map_err(refused))?;
     each("switches", raw.switches.require("switches", "[{\"name\": \"tor1\"}]")?.0, |mut raw| {
         let name = raw.0.name.require("name", "\"tor1\"")?.name("name")?;
         let (id, transit) = (network.id_for_switch(&name), raw.0.transit);
-        crate::labels::check_labels(&raw.0.labels).map_err(|it| Malformed::new("labels", it))?;
-        if !raw.0.labels.is_empty() {
-            labels.0.push(Labelling { switch: name.clone(), labels: raw.0.labels });
-        }
         let u_turns = raw.0.u_turns.0.unwrap_or(true);
         network.apply(&Edit::AddSwitch { id, name, transit, u_turns }).map_err(refused)?;
         each("edge_ports", raw.0.edge_ports.0, |port| {
@@ -80,7 +66,7 @@ pub fn parse_labelled_network(text: &[u8]) -> Result<(Network, Labels), Malforme
         let id = network.add_switch(&switch.name("")?, true).map_err(refused)?;
         network.apply(&Edit::RemoveSwitch(id)).map_err(refused)
     })?;
-    Ok((network, labels))
+    Ok(network)
 }
 
 pub(super) fn link_ends(

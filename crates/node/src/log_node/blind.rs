@@ -3,15 +3,13 @@
 use std::time::Duration;
 
 use hopcheck_cluster::message::BlindSpot;
-use hopcheck_cluster::{Leader, Moment, NO_BASE, Spots, has_base};
-use hopcheck_model::{Network, Position, Trace};
+use hopcheck_cluster::{Leader, Moment, NO_BASE, has_base};
+use hopcheck_model::{Position, Trace};
 
 use super::inquiries::line;
 use super::requests::{Serving, Stop};
 
 const POLL: Duration = Duration::from_millis(10);
-/// Each look takes the leader's thread, for longer the more are blind. If that made it late, all would be.
-const POLL_A_SWITCH: Duration = Duration::from_micros(200);
 const MOST_LISTED: usize = 100;
 
 /// The switches that stand in a question's way, each with whether it is worth waiting for.
@@ -28,7 +26,10 @@ impl<S> Serving<'_, S> {
     pub async fn await_all_switches(&self, is_patient: bool) -> Result<Option<String>, Stop> {
         let asked = self.leadership.call(|leader| leader.moment()).await?;
         let blind = self.await_switches(asked, |_| is_patient).await?;
-        Ok(gap(&Vec::from_iter(blind.into_iter().map(|(spot, _)| spot))))
+        let listed: Vec<_> = blind.iter().map(|(spot, _)| spot).take(MOST_LISTED).collect();
+        let (listed, count) = (line(&listed), blind.len());
+        let gap = format!(r#"{{"incomplete":true,"blind_spots":{listed},"blind_count":{count}}}"#);
+        Ok((count > 0).then_some(gap))
     }
 
     /// The switches, in id order, that stay blind once those that are merely behind have been waited for.
@@ -75,34 +76,24 @@ impl<S> Serving<'_, S> {
     ) -> Result<Blind, Stop> {
         loop {
             let look = move |it: &mut Leader| {
-                let standing =
-                    || (it.blind_spots(), it.network().clone(), it.now_us(), it.last_placed());
-                (!it.awaits_reports(asked)).then(standing)
+                (it.awaits_reports(asked), blind_to(it, asked), it.last_placed())
             };
-            let Some((spots, network, now_us, last)) = self.leadership.call(look).await? else {
-                tokio::time::sleep(POLL).await;
-                continue;
-            };
-            let blind = blind_to(&spots, &network, asked, now_us);
-            if !blind.iter().any(|(spot, is_awaited)| *is_awaited && matters(spot)) {
+            let (awaits_reports, blind, last) = self.leadership.call(look).await?;
+            if !awaits_reports
+                && !blind.iter().any(|(spot, is_awaited)| *is_awaited && matters(spot))
+            {
                 self.leadership.until(move |it| (it.committed() >= last).then_some(())).await?;
                 return Ok(blind);
             }
-            tokio::time::sleep(POLL + POLL_A_SWITCH * spots.count() as u32).await;
+            tokio::time::sleep(POLL).await;
         }
     }
 }
 
-/// The line that ends an answer about every switch, if some are blind.
-pub fn gap(blind: &[BlindSpot]) -> Option<String> {
-    let (listed, count) = (line(&&blind[..blind.len().min(MOST_LISTED)]), blind.len());
-    (count > 0)
-        .then(|| format!(r#"{{"incomplete":true,"blind_spots":{listed},"blind_count":{count}}}"#))
-}
-
-fn blind_to(spots: &Spots, network: &Network, asked: Moment, now_us: u64) -> Blind {
+fn blind_to(leader: &Leader, asked: Moment) -> Blind {
+    let (spots, now_us) = (leader.blind_spots(), leader.now_us());
     let blind = spots.at(asked).filter_map(|switch| {
-        Some((spots.status(switch, network)?, spots.is_awaited(switch, asked, now_us)))
+        Some((spots.status(switch, leader.network())?, spots.is_awaited(switch, asked, now_us)))
     });
     blind.collect()
 }

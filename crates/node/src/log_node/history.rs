@@ -102,28 +102,18 @@ impl Standing {
 pub async fn serve(
     serving: &Serving<'_>,
     search: Search,
-    latest: Position,
-) -> Result<Vec<String>, Stop> {
-    let latest = await_span(serving, &search, latest).await?;
-    let log = super::restores::ancestry(serving.node);
-    work(serving, move |it| page(it, &log, &search, latest)).await
-}
-
-/// Returns the last position to look at, once the ledger has all that the search is about.
-pub async fn await_span(
-    serving: &Serving<'_>,
-    search: &Search,
     mut latest: Position,
-) -> Result<Position, Stop> {
+) -> Result<Vec<String>, Stop> {
     if search.cursor.is_none() {
         for bound in [search.from, search.until] {
             if let Some(At::Time(unix_us)) = bound {
                 latest = latest.max(await_time(serving, unix_us).await?);
             }
         }
-        await_verdicts(serving, search, latest).await?;
+        await_verdicts(serving, &search, latest).await?;
     }
-    Ok(latest)
+    let log = super::restores::ancestry(serving.node);
+    work(serving, move |it| page(it, &log, &search, latest)).await
 }
 
 /// A search by result would lack the steps that take longer, so it starts again.
@@ -218,7 +208,7 @@ fn page(
 }
 
 /// Whether the ledger has all that the search goes back over.
-pub fn is_retained(ledger: &Ledger, search: &Search) -> Result<bool, Error> {
+fn is_retained(ledger: &Ledger, search: &Search) -> Result<bool, Error> {
     // With no step recorded since, they can have gone although every position is retained.
     if search.turned_down && ledger.oldest() == Position(0) {
         return ledger.has_all_turned_down();
@@ -233,7 +223,7 @@ pub fn is_retained(ledger: &Ledger, search: &Search) -> Result<bool, Error> {
     }
 }
 
-pub fn query_of(search: &Search, network: &Network, latest: Position) -> Result<Query, String> {
+fn query_of(search: &Search, network: &Network, latest: Position) -> Result<Query, String> {
     let position = |at| if let Some(At::Position(it)) = at { Some(it) } else { None };
     let time = |at| if let Some(At::Time(it)) = at { Some(it) } else { None };
     let Search { from, until, turned_down, prefix, exact, .. } = *search;

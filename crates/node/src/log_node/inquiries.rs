@@ -18,6 +18,7 @@ use super::{history, past};
 use crate::process::{contained, in_background};
 use hopcheck_cluster::message::TraceOf;
 
+const INCOMPLETE: &str = r#"{"incomplete":true}"#;
 const NO_INTENTS: &str = "there are no intents here; to remove them all, set allow_empty";
 
 pub fn line(value: &impl Serialize) -> String {
@@ -36,17 +37,13 @@ pub fn unmodelled(switches: usize) -> Option<String> {
 }
 
 pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), Stop> {
-    if matches!(
-        inquiry,
-        Inquiry::Trace { .. } | Inquiry::Diff { .. } | Inquiry::Faults { .. } | Inquiry::Incidents
-    ) {
+    if matches!(inquiry, Inquiry::Trace { .. } | Inquiry::Diff { .. } | Inquiry::Faults { .. }) {
         serving.must_have_base()?;
     }
     // Any switch can be an entry, or lie on the way from one.
     let blind = match inquiry {
         Inquiry::Diff { to: None, .. } => serving.await_all_switches(true).await?,
         Inquiry::Faults { cleared: false, quick } => serving.await_all_switches(!quick).await?,
-        Inquiry::Incidents => serving.await_all_switches(false).await?,
         _ => None,
     };
     let head = serving.node.ledger.head();
@@ -59,29 +56,32 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
             declare(serving, attempt, (file, allow_empty), sender).await?
         }
         Inquiry::Trace { of, switch, port, header, most_paths } => {
-            let serving = &*serving;
-            let trace = |traced| {
+            let trace = |of| {
                 let (start, header) = ((switch.clone(), port.clone()), header.clone());
-                work(serving, move |it| past::trace(it, traced, start, &header, most_paths))
+                work(serving, move |ledger| {
+                    let traced = match of {
+                        TraceOf::Cut(at) => Traced::at(ledger, at),
+                        TraceOf::TurnedDown(number) => Traced::turned_down(ledger, number),
+                        TraceOf::LateFinding(at) => Traced::late_finding(ledger, at, None, &header),
+                        TraceOf::NthLateFinding(at, index) => {
+                            Traced::late_finding(ledger, at, Some(index), &header)
+                        }
+                    };
+                    past::trace(ledger, traced?, start, &header, most_paths)
+                })
             };
-            let own = header.clone();
-            let traced = move |ledger: &Ledger, of| match of {
-                TraceOf::Cut(at) => Traced::at(ledger, at),
-                TraceOf::TurnedDown(number) => Traced::turned_down(ledger, number),
-                TraceOf::LateFinding(at) => Traced::late_finding(ledger, at, None, &own),
-                TraceOf::NthLateFinding(at, index) => {
-                    Traced::late_finding(ledger, at, Some(index), &own)
-                }
-            };
-            let (trace, header) = (&trace, &header);
-            let now = |at| async move { trace(Traced::latest(serving, at, header).await?).await };
             vec![line(&match of {
-                Some(of) => trace(work(serving, move |it| traced(it, of)).await?).await?,
-                None => serving.trace_now(now).await?,
+                Some(of) => trace(of).await?,
+                None => serving.trace_now(|at| trace(TraceOf::Cut(at))).await?,
             })]
         }
         Inquiry::Diff { from, to, proposed, within } => {
-            super::diffs::serve(serving, (from, to), proposed, within).await?
+            let cuts = (from.or(to).unwrap_or(latest), to.unwrap_or(latest));
+            let (mut lines, is_complete, switches) =
+                work_long(serving, move |it| past::diff(it, cuts, &proposed, &within)).await?;
+            lines.extend((!is_complete).then(|| INCOMPLETE.to_owned()));
+            lines.extend(unmodelled(switches));
+            lines
         }
         Inquiry::History(search) => history::serve(serving, search, latest).await?,
         Inquiry::Locate { unix_us } => {
@@ -99,13 +99,6 @@ pub async fn serve(serving: &mut Serving<'_>, inquiry: Inquiry) -> Result<(), St
         Inquiry::Faults { cleared, quick } => super::faults::serve(serving, cleared, quick).await?,
         Inquiry::Alerts(settings) => super::alerts::serve(serving, settings).await?,
         Inquiry::TestAlerts => super::alerts::test(serving).await?,
-        Inquiry::WhatIf { each, drain } => return super::whatif::serve(serving, each, drain).await,
-        Inquiry::Incidents => super::incidents::serve(serving).await?,
-        Inquiry::Labels(new) => super::incidents::labels(serving, new).await?,
-        Inquiry::Summary(search) => {
-            let latest = history::await_span(serving, &search, latest).await?;
-            work_long(serving, move |it| super::activity::summary(it, &search, latest)).await?
-        }
     };
     lines.extend(blind);
     serving.send(Reply::Lines(lines)).await
@@ -136,7 +129,7 @@ async fn trust(
 }
 
 /// The same for what may take many seconds. It has turns of its own, and gets only idle cores.
-pub async fn work_long<T: Send + 'static>(
+async fn work_long<T: Send + 'static>(
     serving: &Serving<'_>,
     work: impl FnOnce(&Ledger) -> Result<T, Stop> + Send + 'static,
 ) -> Result<T, Stop> {

@@ -38,14 +38,11 @@ pub struct Desk {
     /// Likewise the diffs, and the plans.
     pub long_turns: std::sync::Arc<tokio::sync::Semaphore>,
     pub plans: tokio::sync::Semaphore,
-    /// Each takes a core of every shard for a while.
-    pub what_ifs: tokio::sync::Semaphore,
     /// Read when an agent first asks.
     pub interfaces: std::sync::Arc<tokio::sync::Mutex<Option<hopcheck_cluster::InterfaceIndex>>>,
     pub tracking: super::faults::Tracking,
     pub pager: super::pages::Pager,
     pub delivery: super::alerts::Delivery,
-    pub incidents: super::incidents::Incidents,
 }
 
 impl Default for Desk {
@@ -54,12 +51,10 @@ impl Default for Desk {
             turns: tokio::sync::Semaphore::new(2).into(),
             long_turns: tokio::sync::Semaphore::new(2).into(),
             plans: tokio::sync::Semaphore::new(4),
-            what_ifs: tokio::sync::Semaphore::new(2),
             interfaces: Default::default(),
             tracking: Default::default(),
             pager: Default::default(),
             delivery: Default::default(),
-            incidents: Default::default(),
         }
     }
 }

@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopcheck_ledger::{Error, Ledger};
 use hopcheck_model::{
     Action, Family, MaintenanceWindow, Name, Network, Op, Prefix, Switch, SwitchId, VrfId,
+    fits_pattern,
 };
-use hopcheck_model::{Port, Position, Scope};
 
 use super::requests::{Serving, Stop};
 
@@ -26,8 +25,12 @@ pub async fn window(
                 Ok(switches) => switches,
                 Err(problem) => return Ok(Err(problem)),
             };
-            let subnets =
-                subnets(ledger, &network, std::slice::from_ref(&switches), position)?.concat();
+            let mut subnets = Vec::new();
+            for &id in &switches {
+                let rules = ledger.switch_tables(id, position)?.to_ops();
+                subnets.extend(delivered(network.switch(id), &rules));
+                keep_widest(&mut subnets);
+            }
             let named = |(vrf, dst)| (network.vrf_name(vrf).clone(), dst);
             Ok(Ok(MaintenanceWindow {
                 switches: switches.iter().map(|&id| network.switch_name(id).clone()).collect(),
@@ -37,42 +40,21 @@ pub async fn window(
         .await
 }
 
-/// For each group of switches, the widest of their own subnets. It reads all tables, once.
-pub fn subnets(
-    ledger: &Ledger,
-    network: &Network,
-    groups: &[BTreeSet<SwitchId>],
-    position: Position,
-) -> Result<Vec<Vec<(VrfId, Prefix)>>, Error> {
-    let mut rules = vec![None; network.switch_slots()];
-    groups.iter().flatten().for_each(|id| rules[id.index()] = Some(Vec::new()));
-    for chunk in ledger.tables(&Scope::everything(), position)? {
-        chunk?.for_each(|id, op| {
-            let Some(Some(own)) = rules.get_mut(id.index()) else { return };
-            let is_edge = |port| network.switch(id).ports.get(port) == Some(&Port::Edge);
-            let may_deliver = match op {
-                Op::SetRoute { action: Action::Ports(ports), .. } => ports.iter().any(is_edge),
-                Op::SetRoute { .. } | Op::SetGroup { .. } => true,
-                _ => false,
-            };
-            own.extend(may_deliver.then(|| op.clone()));
-        });
-    }
-    let of_group = |all: &BTreeSet<SwitchId>| {
-        let own = |&id: &SwitchId| {
-            delivered(network.switch(id), rules[id.index()].as_deref().unwrap_or_default())
-        };
-        let mut subnets = Vec::from_iter(all.iter().flat_map(own));
-        keep_widest(&mut subnets);
-        subnets
-    };
-    Ok(groups.iter().map(of_group).collect())
-}
-
 fn named_by(patterns: &[String], network: &Network) -> Result<BTreeSet<SwitchId>, String> {
-    let all = network.switches_named_by(patterns)?;
-    let too_many = || format!("a window may have up to {MOST_SWITCHES} switches");
-    (all.len() <= MOST_SWITCHES).then_some(all).ok_or_else(too_many)
+    let too_many = || Err(format!("a window may have up to {MOST_SWITCHES} switches"));
+    if patterns.len() > MOST_SWITCHES {
+        return too_many();
+    }
+    let mut all = BTreeSet::new();
+    for pattern in patterns {
+        let fitting = network.switches().filter(|(_, it)| fits_pattern(pattern, &it.name));
+        let fitting = Vec::from_iter(fitting.map(|(id, _)| id));
+        if fitting.is_empty() {
+            return Err(format!("there is no switch {pattern:?}"));
+        }
+        all.extend(fitting);
+    }
+    if all.len() > MOST_SWITCHES { too_many() } else { Ok(all) }
 }
 
 /// The routes that end at the switch. A default route or a summary holds other switches' subnets too.

@@ -26,9 +26,6 @@ impl Monitored for LogNode {
             "The latest term, counted from the last restore",
             status.elections(),
         );
-        readings.late_pings(self.presence.late_pings());
-        let help = "How often it has begun to hand over, for lost packets or a slow disk or host";
-        readings.counter("log_gray_handovers", help, self.log.gray_handovers());
         readings.gauge("log_last_index", "The last entry that it has", status.last_index);
         readings.gauge("log_applied_index", "The last that it has applied", status.applied_index);
         readings.gauge("log_bytes", "The entries on disk, snapshots apart", status.log_bytes);

@@ -14,7 +14,7 @@ use hopcheck_cluster::reads::STACK_BYTES;
 use hopcheck_cluster::{Responses, Uninstalled, has_base};
 use hopcheck_faults::sweep::Swept;
 use hopcheck_faults::{Conditions, Errand, LostAlert, Pages, Paging};
-use hopcheck_ledger::{Base, Entry, Head, Progress};
+use hopcheck_ledger::{Base, Entry, Head};
 use hopcheck_model::Position;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
@@ -163,7 +163,6 @@ pub async fn follow(serving: &Background<'_>) {
         answered: Vec::new(),
         swept_at: now,
         sweep_took: Duration::ZERO,
-        needs_owed_verdicts: false,
     };
     loop {
         let swept = tokio::select! {
@@ -199,8 +198,6 @@ struct Driver<'a> {
     answered: Vec<oneshot::Sender<()>>,
     swept_at: Instant,
     sweep_took: Duration,
-    /// The last sweep was no use without them.
-    needs_owed_verdicts: bool,
 }
 
 impl<'a> Driver<'a> {
@@ -215,15 +212,12 @@ impl<'a> Driver<'a> {
             (self.sweep, self.swept_at) = (None, Instant::now());
             // They wait for the next, unless this one has an answer.
             let waiting = std::mem::take(&mut self.waiting);
-            match &answer {
-                Ok(((own, _), _)) if !own.needs_owed_verdicts => self.answered.extend(waiting),
-                _ => pager.waiting.lock().extend(waiting),
+            match answer {
+                Ok(_) => self.answered.extend(waiting),
+                Err(_) => pager.waiting.lock().extend(waiting),
             }
             let (own, took) = answer?;
-            self.needs_owed_verdicts = own.0.needs_owed_verdicts;
-            if !self.needs_owed_verdicts {
-                (swept, self.sweep_took) = (Some(own), took);
-            }
+            (swept, self.sweep_took) = (Some(own), took);
         }
         self.pages.lock().handle_log(ancestry(serving.node));
         for (lost, giver) in pager.lost.lock().drain(..) {
@@ -325,8 +319,7 @@ impl<'a> Driver<'a> {
         let pause = match conditions.after_ms {
             _ if !self.waiting.is_empty() => Duration::ZERO,
             Some(_) if pages.has_other_terms(&head, &conditions) => Duration::ZERO,
-            // An owed verdict has no witness to sample.
-            Some(_) if pages.is_paging() || head.first_owed.is_some() => {
+            Some(_) if pages.is_paging() => {
                 (self.sweep_took * PAGING_PAUSE_FACTOR).min(LONGEST_PAUSE)
             }
             Some(_) => (self.sweep_took * AUDIT_PAUSE_FACTOR).min(LONGEST_PAUSE),
@@ -341,25 +334,22 @@ impl<'a> Driver<'a> {
         let least = if self.waiting.is_empty() { ROUND_EVERY } else { Duration::ZERO };
         if self.swept_at.elapsed() >= pause.max(least) {
             desk.pager.is_missed.store(false, Ordering::Relaxed);
-            let errand = pages.begin_sweep(&head, &conditions);
-            self.sweep = Some(sweep(serving, errand, self.needs_owed_verdicts).boxed());
+            self.sweep = Some(sweep(serving, pages.begin_sweep(&head, &conditions)).boxed());
         }
         Ok(())
     }
 }
 
 /// One that fails takes a while to, so that the next isn't asked at once.
-async fn sweep(serving: &Background<'_>, errand: Errand, needs_owed_verdicts: bool) -> Answer {
+async fn sweep(serving: &Background<'_>, errand: Errand) -> Answer {
     let (_held, started) = (serving.node.ledger.hold_present(), Instant::now());
     let answer = async {
-        let has =
-            |it: &Progress, at| at <= if needs_owed_verdicts { it.settled } else { it.stored };
-        // No snapshot waits for a whole backlog.
+        // What a sweep finds to be owed lasts, so it goes by real verdicts. No snapshot waits for a whole backlog.
         let (mut progress, stored) =
             (serving.node.ledger.progress(), serving.node.ledger.head().stored);
-        progress.wait_for(|it| has(it, stored)).await.map(drop).map_err(|_| Stop::Retry)?;
+        progress.wait_for(|it| it.settled >= stored).await.map(drop).map_err(|_| Stop::Retry)?;
         let at = serving.ask(Question::Snapshot).await?.position;
-        progress.wait_for(|it| has(it, at)).await.map(drop).map_err(|_| Stop::Retry)?;
+        progress.wait_for(|it| it.settled >= at).await.map(drop).map_err(|_| Stop::Retry)?;
         let stored_at = Instant::now();
         let swept = errand.swept();
         let uninstalled = serving.leadership.until(move |it| it.uninstalled(swept, at)).await?;

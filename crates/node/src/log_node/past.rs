@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use hopcheck_cluster::Proposed;
-use hopcheck_cluster::message::{Destination, Question, Reply, Response};
-use hopcheck_ledger::{Error, Ledger, Placement, Query, Rules};
+use hopcheck_cluster::message::{Destination, Reply};
+use hopcheck_cluster::{Proposed, reads};
+use hopcheck_engine::Diff;
+use hopcheck_ledger::{Error, Ledger, Placement, Query};
 use hopcheck_model::{
     Key, KeyRange, Name, Network, Op, Path, Position, Scope, Seq, Step, SwitchId, Targets, Trace,
     Violation, json,
@@ -17,6 +18,9 @@ use super::requests::{Serving, Stop};
 const MOST_PATHS: u32 = 100_000;
 /// A diff holds the operations between its cuts in memory.
 const MOST_OPS: usize = 3_000_000;
+/// It goes through the tables in this many parts, if they are large.
+const PARTS: usize = 16;
+const RULES_IN_ONE_PART: u64 = 2_000_000;
 
 /// The tables that a trace follows: those at one position, with some later changes on top.
 pub struct Traced {
@@ -27,30 +31,11 @@ pub struct Traced {
     seqs: Vec<Seq>,
     /// It was never recorded.
     last: Step,
-    /// All that the header can meet, if a replica has said.
-    rules: Option<Rules>,
 }
 
 impl Traced {
     pub fn at(ledger: &Ledger, at: Position) -> Result<Self, Stop> {
-        Ok(Self { base: at, at, seqs: ledger.cut(at)?, last: Step::default(), rules: None })
-    }
-
-    /// The latest cut, which is no earlier than `at`. A replica has the header's rules at hand, where the ledger would
-    /// have to read every filter.
-    pub async fn latest(serving: &Serving<'_>, at: Position, header: &str) -> Result<Self, Stop> {
-        let header = json::parse_header(&*serving.network()?, header.as_bytes());
-        let header = header.map_err(|it| it.to_string())?;
-        let mut own = (at, None);
-        if let Some(mut all) =
-            serving.unless_shards_fail(serving.ask(Question::Rules(header))).await?
-            && let Some(Response::Rules(rules @ Some(_))) = all.parts.pop()
-            && all.position >= at
-        {
-            own = (all.position, rules);
-        }
-        let (at, rules) = own;
-        Ok(Self { rules, ..super::inquiries::work(serving, move |it| Self::at(it, at)).await? })
+        Ok(Self { base: at, at, seqs: ledger.cut(at)?, last: Step::default() })
     }
 
     /// What a turned-down change would have made of the cut that it was judged on.
@@ -101,7 +86,7 @@ impl Traced {
 
 pub fn trace(
     ledger: &Ledger,
-    Traced { base, at, seqs, last, rules }: Traced,
+    Traced { base, at, seqs, last }: Traced,
     (switch, port): (Name, Option<Name>),
     header: &str,
     most_paths: u32,
@@ -113,11 +98,8 @@ pub fn trace(
     // A rewrite sends the packet on by another destination's routes, which are then fetched too.
     loop {
         let mut checker = Oracle::new(network_at(ledger, base)?);
-        let mut load =
-            |it: &Rules| it.for_each(|id, op| checker.load(id, std::slice::from_ref(op)));
-        match &rules {
-            Some(rules) => load(rules),
-            None => ledger.tables(&scope, base)?.try_for_each(|it| it.map(|it| load(&it)))?,
+        for rules in ledger.tables(&scope, base)? {
+            rules?.for_each(|switch, op| checker.load(switch, std::slice::from_ref(op)));
         }
         let mut later = joined(ledger, (base, at), &last, &scope)?;
         later.changes.retain(|it| seqs.get(it.switch.index()).is_some_and(|&seq| it.seq <= seq));
@@ -134,7 +116,7 @@ pub fn trace(
     }
 }
 
-pub fn raise_seqs(cut: &mut Vec<Seq>, step: &Step) {
+fn raise_seqs(cut: &mut Vec<Seq>, step: &Step) {
     for change in &step.changes {
         // A cut ends at the last switch that has had a change.
         let index = change.switch.index();
@@ -145,7 +127,7 @@ pub fn raise_seqs(cut: &mut Vec<Seq>, step: &Step) {
 
 /// The switches with unmodelled rules. Broken premises count as those, if they are about ports or put
 /// these destinations in doubt.
-pub fn with_unmodelled(cut: &Proposed, within: &Scope) -> Result<BTreeSet<SwitchId>, Error> {
+fn with_unmodelled(cut: &Proposed, within: &Scope) -> Result<BTreeSet<SwitchId>, Error> {
     let mut switches = BTreeSet::from_iter(hopcheck_cluster::outdated(cut, within)?.into_keys());
     for rules in cut.tables(&Scope::default())? {
         rules?.for_each(|switch, op| {
@@ -160,8 +142,53 @@ pub fn unmodelled_switches(ledger: &Ledger, position: Position) -> Result<usize,
         .len())
 }
 
+/// Its lines, whether they are complete, and how many switches have unmodelled rules on either side.
+pub fn diff(
+    ledger: &Ledger,
+    (from, to): (Position, Position),
+    proposed: &[(u64, bytes::Bytes)],
+    within: &[Destination],
+) -> Result<(Vec<String>, bool, usize), Stop> {
+    if from > to {
+        return Err(format!("position {from} comes after {to}; give the earlier one first").into());
+    }
+    let (last, network) =
+        json::parse_step(&*network_at(ledger, to)?, proposed, json::parse_proposal)?;
+    let within = scope_of(&network, within)?;
+    let mut cuts = [ledger.cut(from)?, ledger.cut(to)?];
+    let mut targets = ledger.head().targets;
+    targets.note(last.ops().map(|(_, op)| op));
+    let mirrored = targets.scope(network.vrf_slots());
+    let held = within.ranges().iter().chain(mirrored.ranges()).copied().collect();
+    let mut step = joined(ledger, (from, to), &last, &held)?;
+    step.entangled = targets.is_written_by(&step);
+    let touched = reads::touched(ledger, from, [&step].into_iter())?.remove(0);
+    let scope: Scope = touched.ranges().iter().flat_map(|&range| within.within(range)).collect();
+    let buckets = ledger.histogram(&scope, from, PARTS)?;
+    let is_large = buckets.iter().map(|bucket| bucket.rules).sum::<u64>() > RULES_IN_ONE_PART;
+    let ranges = KeyRange::cut_at(buckets.iter().map(|bucket| bucket.first).filter(|_| is_large));
+    let mut parts: Vec<Scope> = ranges.iter().map(|&it| scope.within(it).collect()).collect();
+    let diffs = reads::side_by_side(&mut parts, 2, |part| {
+        let mut diff = Diff::default();
+        reads::engine_at(ledger, from, part, &targets, |_| true)?.diff(&step, part, &mut diff);
+        Ok(diff)
+    });
+    let mut diff = Diff::default();
+    diffs?.into_iter().for_each(|own| diff.merge(own));
+    raise_seqs(&mut cuts[1], &last);
+    let is_complete = diff.is_complete();
+    let lines = diff.into_shifts().into_iter().map(|mut shift| {
+        fill_seqs(shift.before.as_mut_slice(), &network, &cuts[0]);
+        fill_seqs(shift.after.as_mut_slice(), &network, &cuts[1]);
+        super::inquiries::line(&shift)
+    });
+    let mut unmodelled = with_unmodelled(&Proposed::new(ledger, to, &last), &held)?;
+    unmodelled.extend(with_unmodelled(&Proposed::new(ledger, from, &Step::default()), &held)?);
+    Ok((lines.collect(), is_complete, unmodelled.len()))
+}
+
 /// The steps between two cuts, and one more, as one. Routes outside the scope are left out.
-pub fn joined(
+fn joined(
     ledger: &Ledger,
     (from, to): (Position, Position),
     last: &Step,
@@ -249,14 +276,14 @@ fn by_switch(ops: impl Iterator<Item = (SwitchId, Op)>) -> Vec<(SwitchId, Vec<Op
     switches.into_iter().collect()
 }
 
-pub fn network_at(ledger: &Ledger, position: Position) -> Result<std::sync::Arc<Network>, Error> {
+fn network_at(ledger: &Ledger, position: Position) -> Result<std::sync::Arc<Network>, Error> {
     match ledger.head().setup.filter(|setup| setup.since <= position) {
         Some(setup) => Ok(setup.network),
         None => Ok(ledger.tables(&Scope::default(), position)?.setup.network),
     }
 }
 
-pub fn scope_of(network: &Network, within: &[Destination]) -> Result<Scope, String> {
+fn scope_of(network: &Network, within: &[Destination]) -> Result<Scope, String> {
     json::parse_scope(network, within.iter().map(|it| (it.vrf.as_str(), it.prefix.as_str())))
 }
 

@@ -17,10 +17,6 @@ pub async fn gather(node: &LogNode, leadership: &Leadership) -> Result<Status, D
     (status.open_faults, status.faults_may_be_missing) =
         super::faults::count(node, leadership, &status);
     status.webhooks = leadership.desk.delivery.statuses(&node.ledger);
-    if let Some(all) = leadership.desk.incidents.latest() {
-        status.incident_count = Some(all.len() as u64);
-        status.incidents = all.iter().take(Status::INCIDENTS).cloned().collect();
-    }
     status.retained_from = node.ledger.oldest();
     status.history_cut_short = node.ledger.is_cut_short();
     let log = node.log.status();
@@ -55,11 +51,7 @@ pub async fn gather(node: &LogNode, leadership: &Leadership) -> Result<Status, D
             }),
         }
     }
-    for listed in &mut status.nodes {
-        listed.clock_ahead_us = node.presence.wrong_by_us(&listed.name);
-        let in_file = || node.config.node(&listed.name).ok()?.site.clone();
-        listed.site = listed.site.take().or_else(in_file);
-    }
+    status.nodes.iter_mut().for_each(|it| it.clock_ahead_us = node.presence.wrong_by_us(&it.name));
     super::upgrades::describe(node, &mut status);
     Ok(status)
 }

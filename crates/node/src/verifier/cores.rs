@@ -19,7 +19,7 @@ impl Cores {
     /// that a lull isn't taken for room.
     pub fn busy(&mut self) -> f32 {
         if self.last.is_none_or(|(at, _)| at.elapsed() >= PERIOD) {
-            let [idle, _, all] = machine_ticks();
+            let [idle, all] = machine_ticks();
             if let Some((_, [old_idle, old_all])) = self.last.replace((Instant::now(), [idle, all]))
                 && all > old_all
             {

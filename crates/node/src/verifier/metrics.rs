@@ -66,7 +66,6 @@ impl Monitored for Vitals {
 
     async fn measure(&self, readings: &mut Readings) {
         crate::process::measure_panics(readings);
-        readings.late_pings(self.directory.late_pings());
         readings.gauge(
             "verifier_replicas",
             "The replicas that it runs",

@@ -23,7 +23,6 @@ pub(super) struct Reserved {
     pub untimed: Vec<Reverse<Released>>,
     /// The count of arrivals when it began.
     since: u64,
-    pub timed_reports: u64,
     /// For each switch with a report that waits at the caller, when the first came.
     pub elsewhere: BTreeMap<SwitchId, u64>,
 }
@@ -51,11 +50,6 @@ impl<T> Sequencer<T> {
         }
         self.reserved.scope = scope;
         self.untimed.extend(self.reserved.untimed.drain(..));
-    }
-
-    /// How many timed reports have been given a turn so far, and how many still wait for it.
-    pub fn timed_reports(&self) -> (u64, u64) {
-        (self.reserved.timed_reports, self.timed.count as u64)
     }
 
     pub fn is_reserving(&self) -> bool {

@@ -85,12 +85,10 @@ fn compare(history: &History, asked: Id, search: &Search, lines: &[String]) -> R
         return Err(format!("{} doesn't belong", show(extra)));
     }
     // A change shows as `deadline` or `owed`, or is left out as owed, only if nobody had its verdict when the
-    // search began. The last two are for one that the history has as owed, and only a search for a firm result
-    // leaves one out.
-    let admits_debts = search.result.is_some_and(|it| it != Outcome::Unknown)
-        && lines.iter().any(|it| it.parse::<Value>().is_ok_and(|it| it["owed"].is_u64()));
+    // search began.
+    let admits_debts =
+        lines.iter().any(|it| it.parse::<Value>().is_ok_and(|it| it["owed"].is_u64()));
     let agrees = |line, due: &Verdict| match found.get(line) {
-        Some(it) if it.is_owed() && !due.settles => false,
         Some(it) => gist(it) == gist(due) || !it.is_final() && !was_given(history, asked, due),
         None => admits_debts && due.settles && !was_given(history, asked, due),
     };

@@ -138,7 +138,6 @@ impl Prover<'_> {
 
     fn is_uphill(&self, layer: LayerId, switch: SwitchId) -> bool {
         self.tables.layers[layer].notes.flags & flag::MARKS != 0
-            && self.marks.has_any_at(switch)
             && !self.routes.steers.has_any_at(switch)
             && self.marks.flaws(Owner::Member(layer, switch)).contains(Flaws::UPHILL)
     }

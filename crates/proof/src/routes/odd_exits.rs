@@ -4,18 +4,12 @@
 //! for each of many thousand hosts, and denies otherwise than their racks do. Such an exit is *odd*: it has a
 //! mark on all of its prefix, which no longer route hides. Of two paths that end otherwise because of it, one
 //! ends there, so it need be held against no other exit.
-//!
-//! So a class that has an exit of its own and no marks needs no check when such an exit comes or goes. Nor does it
-//! when a longer route that only relays hides the exit, or goes and shows it, as a border's route for each rack does.
-//! That holds if no layer from the route's to the exit's has an end at the switch or had one, and no filter steers there.
-
-use std::collections::BTreeSet;
 
 use hopcheck_model::SwitchId;
 use hopcheck_tables::{ActionId, Does, LayerId, SharedSet, Side, Switch, Tables};
 
 use super::promises::Exit;
-use super::{Ends, Routes, flag, is_exit, only_relays};
+use super::{Ends, Routes, flag, is_exit};
 use crate::Limits;
 
 /// An entry counts only while its switch is one of the layer's ends, and [leaves by an edge](leaves_by_an_edge).
@@ -23,11 +17,6 @@ use crate::Limits;
 pub(super) struct OddExits(SharedSet<(LayerId, SwitchId)>);
 
 impl OddExits {
-    /// Those of a layer's ends that it has.
-    pub fn among(&self, layer: LayerId, ends: impl Iterator<Item = SwitchId>) -> Vec<SwitchId> {
-        ends.take_while(|_| !self.0.is_empty()).filter(|&it| self.has(layer, it)).collect()
-    }
-
     pub fn has(&self, layer: LayerId, switch: SwitchId) -> bool {
         !self.0.is_empty() && self.0.contains(&(layer, switch))
     }
@@ -99,27 +88,6 @@ impl Routes {
         }
         // Any other, or one that this hides, may have stood for a layer's exits in the classes inside.
         is_odd && if is_new { !may_have_been_an_exit(tables, layer, id) } else { was_odd }
-    }
-
-    /// Whether the classes inside a layer get no end from a switch, before or after, unless it is an odd exit
-    /// further out. The ends that have `gone`, and those that `were_odd`, are of the last check of the classes.
-    pub(super) fn shows_only_odd_exits(
-        &self,
-        tables: &Tables,
-        (layer, id): (LayerId, SwitchId),
-        (gone, were_odd): (&BTreeSet<(LayerId, SwitchId)>, &OddExits),
-    ) -> bool {
-        let has_or_had = |&it: &LayerId| self.ends.has(tables, it, id) || gone.contains(&(it, id));
-        let Some(outer) = tables.layers.outward(layer).find(has_or_had) else { return false };
-        let hides_or_shows_one = |side, is_odd| match tables.route(side, layer, id) {
-            None => is_odd,
-            route => only_relays(tables, side, id, route),
-        };
-        outer != layer
-            && !self.steers.has_any_at(id)
-            && tables.delta.filters_of(id).is_empty()
-            && hides_or_shows_one(Side::Before, were_odd.has(outer, id))
-            && hides_or_shows_one(Side::After, self.ends.odd.has(outer, id))
     }
 }
 

@@ -29,7 +29,7 @@ const RELEASE_US: u64 = 20_000;
 const MOST_UNANSWERED: usize = 60;
 
 /// The real gateway, with the public API's messages carried on simulated links in place of gRPC.
-pub async fn gateway(config: Config, environment: Environment, releases: bool) -> Result<()> {
+pub async fn gateway(config: Config, environment: Environment) -> Result<()> {
     let gateway = InProcess::start(Transport::new(&config, &environment.name)?, &config);
     let mut links = environment.network.listen(&environment.name);
     while let Some(link) = links.recv().await {
@@ -52,7 +52,7 @@ pub async fn gateway(config: Config, environment: Environment, releases: bool) -
             will_confirm: false,
             acks: true,
             is_in_hand: false,
-            release_us: releases.then_some(RELEASE_US),
+            release_us: Some(RELEASE_US),
         };
         let mut responses = gateway.submit(settings, requests.boxed()).boxed();
         tokio::spawn(async move {
@@ -255,8 +255,7 @@ impl Client {
             ensure!(is_in_order, "the verdict of {key:?} came before that of the change before it");
             let sent = record.sent.get_mut(&key).expect("it was sent");
             if verdict.is_owed() {
-                let has_asked = self.run.releases && !self.is_gated;
-                ensure!(has_asked && !verdict.settles, "{key:?} got {verdict:?}");
+                ensure!(!self.is_gated && !verdict.settles, "{key:?} got {verdict:?}");
                 sent.was_owed = true;
                 self.owed.insert(encoded.id);
                 self.unanswered.insert(encoded.id, key);

@@ -6,7 +6,6 @@
 
 mod client;
 pub mod drill;
-pub mod gray;
 mod observer;
 mod record;
 mod workload;
@@ -48,8 +47,6 @@ struct ClusterRun {
     /// Whether some routes are tunnels or NAT, whose targets lie on other shards.
     has_tunnels: bool,
     is_overloaded: bool,
-    /// Whether clients take `owed` for an answer.
-    releases: bool,
     bug: Option<Bug>,
 }
 
@@ -61,10 +58,6 @@ pub enum Strain {
     Overload,
     /// Now and then all verifiers stop for so long that verdicts are owed.
     Debts,
-    /// The same, with clients that wait for each real verdict in turn.
-    DebtsInOrder,
-    /// Now and then the leader turns gray.
-    GrayLeaders,
 }
 
 pub fn run(seed: u64, bug: Option<Bug>, strain: Strain) -> Result<Outcome, String> {
@@ -73,7 +66,6 @@ pub fn run(seed: u64, bug: Option<Bug>, strain: Strain) -> Result<Outcome, Strin
     let run = ClusterRun {
         has_tunnels: seed % 4 == 3,
         is_overloaded,
-        releases: strain != Strain::DebtsInOrder,
         ..ClusterRun::new(&world, bug, log_nodes(seed))
     };
     if is_overloaded {
@@ -90,25 +82,33 @@ pub fn run(seed: u64, bug: Option<Bug>, strain: Strain) -> Result<Outcome, Strin
         let targets = || logs.targets(others());
         faults.step(&mut world, has_faults.then_some(targets));
         logs.tend(&mut world, &mut faults);
-        let has_debts = matches!(strain, Strain::Debts | Strain::DebtsInOrder);
-        if has_debts && has_faults && world.now_ms % 4000 == 1500 {
+        if strain == Strain::Debts && has_faults && world.now_ms % 4000 == 1500 {
             faults.stop_for(&mut world, &VERIFIERS, 1200..3000);
-        }
-        if strain == Strain::GrayLeaders && world.now_ms.is_multiple_of(2500) {
-            gray::afflict_the_leader(&world, logs, has_faults);
         }
         if has_faults && world.now_ms == replace_at_ms {
             logs.replace_one(&mut world, &mut faults, log_node.clone());
         }
         run.failures.check(world.now_ms)?;
-        if !has_faults && run.has_ended(&world, FAULTS_MS)? {
-            break;
+        if !has_faults && world.now_ms.is_multiple_of(50) {
+            let mut record = record.lock();
+            record.is_closed = record.sent.len() >= 20;
+            if record.is_closed && record.is_complete() && logs.have_applied(0) {
+                break;
+            }
+            if world.now_ms > FAULTS_MS + RECOVERY_MS {
+                return Err(format!(
+                    "the cluster didn't come back: {}{}",
+                    stuck(&record),
+                    logs.describe()
+                ));
+            }
         }
     }
-    run.check()?;
-    let handovers = ("gray_handovers", gray::handovers(logs));
-    let counts = record.lock().counts().into_iter().chain([handovers]);
-    Ok(Outcome::new(&world, &faults, FAULTS_MS, counts))
+    let record = record.lock();
+    record
+        .check(&run.network, &workload::base(run.has_tunnels), run.is_timed)
+        .map_err(|error| format!("{error:#}"))?;
+    Ok(Outcome::new(&world, &faults, FAULTS_MS, record.counts()))
 }
 
 fn stuck(record: &ClientRecord) -> String {
@@ -150,32 +150,9 @@ impl ClusterRun {
             bug,
             has_tunnels: false,
             is_overloaded: false,
-            releases: true,
             has_gate: world.dice.percent(50),
             is_timed: world.dice.percent(35),
         }
-    }
-
-    /// Once the faults are over, has the clients stop, and says whether they have every answer.
-    fn has_ended(&self, world: &World, faults_ms: u64) -> Result<bool, String> {
-        if !world.now_ms.is_multiple_of(50) {
-            return Ok(false);
-        }
-        let mut record = self.record.lock();
-        record.is_closed = record.sent.len() >= 20;
-        let has_ended = record.is_closed && record.is_complete() && self.logs.have_applied(0);
-        if !has_ended && world.now_ms > faults_ms + RECOVERY_MS {
-            let (stuck, logs) = (stuck(&record), self.logs.describe());
-            return Err(format!("the cluster didn't come back: {stuck}{logs}"));
-        }
-        Ok(has_ended)
-    }
-
-    /// Decides every answer again from scratch.
-    fn check(&self) -> Result<(), String> {
-        let base = workload::base(self.has_tunnels);
-        let checked = self.record.lock().check(&self.network, &base, self.is_timed);
-        checked.map_err(|error| format!("{error:#}"))
     }
 
     /// Returns the program of a log node, for any that is added later.
@@ -199,7 +176,7 @@ impl ClusterRun {
         VERIFIERS.iter().for_each(|name| world.add(name, verifier.clone()));
         let gateway = self.program(|run, environment| {
             let config = run.logs.config.lock().clone();
-            client::gateway(config, environment, run.releases)
+            client::gateway(config, environment)
         });
         GATEWAYS.iter().for_each(|name| world.add(name, gateway.clone()));
         for number in 0..CLIENTS {

@@ -59,8 +59,6 @@ struct NetworkState {
     site_delay_ms: u64,
     most_delay_ms: u64,
     loss_percent: u64,
-    /// Of what these processes send.
-    lossy: BTreeMap<String, u64>,
     fingerprint: u64,
 }
 
@@ -150,11 +148,6 @@ impl Network {
         (state.most_delay_ms, state.loss_percent) = (most_delay_ms, loss_percent);
     }
 
-    /// Has only these processes lose packets, beyond the weather.
-    pub fn set_lossy(&self, names: &[String], percent: u64) {
-        self.state.lock().lossy = names.iter().map(|name| (name.clone(), percent)).collect();
-    }
-
     /// Breaks every link of a process, losing what is on its way.
     pub fn reset(&self, name: &str) {
         for pipe in &self.state.lock().pipes {
@@ -197,12 +190,11 @@ impl Network {
         });
     }
 
-    fn due_ms(&self, from: &str, length: usize) -> u64 {
+    fn due_ms(&self, length: usize) -> u64 {
         let mut state = self.state.lock();
         let event = [state.now_ms, length as u64].map(u64::to_le_bytes);
         state.fingerprint = xxh3_64_with_seed(event.as_flattened(), state.fingerprint);
-        let loss_percent = state.lossy.get(from).unwrap_or(&0) + state.loss_percent;
-        let stall_ms = if self.dice.percent(loss_percent) { RETRANSMIT_MS } else { 0 };
+        let stall_ms = if self.dice.percent(state.loss_percent) { RETRANSMIT_MS } else { 0 };
         state.now_ms + self.dice.within(0, state.most_delay_ms) + stall_ms
     }
 }
@@ -242,8 +234,8 @@ struct PipeWriter(Arc<Mutex<Pipe>>, Network);
 
 impl PipeWriter {
     fn push(&self, bytes: &[u8]) {
+        let due_ms = self.1.due_ms(bytes.len());
         let mut pipe = self.0.lock();
-        let due_ms = self.1.due_ms(&pipe.from, bytes.len());
         pipe.unread_bytes += bytes.len();
         if !pipe.is_silenced {
             let due_ms = due_ms + pipe.distance_ms;

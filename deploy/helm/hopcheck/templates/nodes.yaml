@@ -61,16 +61,6 @@ spec:
                 matchLabels:
                   {{- $selector | nindent 18 }}
       {{- end }}
-      {{- with $.Values.siteLabel }}
-      topologySpreadConstraints:
-        - topologyKey: {{ . }}
-          maxSkew: 1
-          # Otherwise no pod would run on machines without the label, or be replaced while a site is down.
-          whenUnsatisfiable: ScheduleAnyway
-          labelSelector:
-            matchLabels:
-              {{- $selector | nindent 14 }}
-      {{- end }}
       securityContext:
         runAsNonRoot: true
         runAsUser: 7000
@@ -84,10 +74,6 @@ spec:
           env:
             - name: POD_NAME
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            {{- with $.Values.siteLabel }}
-            - name: HOPCHECK_SITE
-              valueFrom: {fieldRef: {fieldPath: "metadata.labels['{{ . }}']"}}
-            {{- end }}
           {{- $http := ternary "node" "http" (eq $role "gateway") }}
           ports:
             - {name: node, containerPort: 7000}

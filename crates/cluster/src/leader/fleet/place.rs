@@ -1,10 +1,9 @@
-//! Decides which verifiers run each shard: as many replicas for each thread, in different sites
-//! and on different machines. Their loads are evened out by where the keys are cut.
+//! Decides which verifiers run each shard: as many replicas for each thread, on different machines.
+//! Their loads are evened out by where the keys are cut.
 //!
 //! Every move is "add a replica, wait until it has caught up, drop another", so a shard never has
 //! fewer working replicas because of one, and a death halfway through is just one more repair.
 
-use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -120,7 +119,7 @@ impl Fleet {
             self.verifiers.remove(&name);
         }
         let mut heaviest_first: Vec<usize> = (0..self.shards.len()).collect();
-        heaviest_first.sort_by_key(|&index| Reverse(self.shards[index].weight));
+        heaviest_first.sort_by_key(|&index| std::cmp::Reverse(self.shards[index].weight));
         for index in heaviest_first {
             self.drop_spares(index);
             self.replenish(index);
@@ -158,11 +157,7 @@ impl Fleet {
         replicas.retain(|replica| self.is_keeper(replica));
         // A lost verifier may have come back meanwhile. The newest replicas were placed knowing more.
         while replicas.len() > copies {
-            let rank = |&place: &usize| {
-                let crowding = self.crowding(&replicas, &replicas[place].verifier, None);
-                (self.has_caught_up(&replicas[place]), Reverse(crowding))
-            };
-            replicas.remove((0..replicas.len()).min_by_key(rank).expect("there are too many"));
+            replicas.remove(replicas.iter().position(|it| !self.has_caught_up(it)).unwrap_or(0));
         }
         self.shards[index].replicas = replicas;
         self.moved_us = self.now_us;
@@ -173,10 +168,11 @@ impl Fleet {
         {
             let burdens = self.burdens();
             let shard = &self.shards[index];
+            let taken = self.machines(shard, None);
             let rank = |name: &&Name| {
                 let pairing = f32::from(self.is_paired(shard, name)) * PAIRING_COST;
                 let burden = burdens[*name] + pairing / self.threads(name) as f32;
-                (self.crowding(&shard.replicas, name, None), burden.to_bits())
+                (taken.contains(self.machine(name)), burden.to_bits())
             };
             let best = self.usable().filter(|name| !runs(shard, name)).min_by_key(rank).cloned();
             let replicas = &mut self.shards[index].replicas;
@@ -216,13 +212,14 @@ impl Fleet {
                 continue;
             }
             for from in shard.replicas.iter().map(|replica| &replica.verifier) {
-                let crowding = |name| self.crowding(&shard.replicas, name, Some(from));
+                let taken = self.machines(shard, Some(from));
+                let shares = |name| taken.contains(self.machine(name));
                 for to in free.iter().filter(|name| !runs(shard, name)) {
                     let added = (1.0 + WORTHWHILE) / self.threads(to) as f32;
-                    let gain = match crowding(to).cmp(&crowding(from)) {
-                        Ordering::Less => 1000.0 - burdens[to],
-                        Ordering::Greater => continue,
-                        Ordering::Equal => burdens[from] - burdens[to] - added,
+                    let gain = match (shares(from), shares(to)) {
+                        (true, false) => 1000.0 - burdens[to],
+                        (false, true) => continue,
+                        _ => burdens[from] - burdens[to] - added,
                     };
                     if gain > best.0 {
                         best = (gain, Some((index, from.clone(), to.clone())));
@@ -251,25 +248,15 @@ impl Fleet {
         burdens
     }
 
-    /// How many of the replicas that stay on other verifiers are in this one's site, and how many on its
-    /// machine. The one that is `moving` is left out.
-    fn crowding(&self, replicas: &[Replica], verifier: &Name, moving: Option<&Name>) -> [usize; 2] {
-        let kept = replicas.iter().filter(|it| self.stays(it)).map(|it| &it.verifier);
-        let others = kept.filter(|it| *it != verifier && Some(*it) != moving);
-        let others = others.map(|name| &self.verifiers[name].report);
-        let own = &self.verifiers[verifier].report;
-        [
-            others.clone().filter(|it| it.site == own.site).count(),
-            others.filter(|it| it.machine == own.machine).count(),
-        ]
+    /// The machines that the shard's replicas stay on, leaving one verifier's out.
+    fn machines(&self, shard: &Shard, except: Option<&Name>) -> BTreeSet<&Name> {
+        let kept =
+            shard.replicas.iter().filter(|it| self.stays(it) && Some(&it.verifier) != except);
+        kept.map(|replica| self.machine(&replica.verifier)).collect()
     }
 
-    /// Whether the shard's working replicas are in as many sites as they can be.
-    pub(super) fn spans_sites(&self, shard: &Shard) -> bool {
-        let site = |name: &Name| &self.verifiers[name].report.site;
-        let working = shard.replicas.iter().filter(|it| self.stays(it) && self.has_caught_up(it));
-        let spanned = BTreeSet::from_iter(working.map(|it| site(&it.verifier)));
-        spanned.len() >= BTreeSet::from_iter(self.usable().map(site)).len().min(self.replicas)
+    fn machine(&self, verifier: &str) -> &Name {
+        &self.verifiers[verifier].report.machine
     }
 
     pub(super) fn usable_threads(&self) -> usize {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use hopcheck_model::{Key, Name, Network};
+use hopcheck_model::{Key, Network};
 
 use super::Fleet;
 use super::shard::{Duty, Replica, Shard};
@@ -27,7 +27,7 @@ impl Fleet {
         status.ready = self.is_ready();
         status.redundant = self.is_complete()
             && self.is_cut_for_good()
-            && self.serving().all(|it| self.caught_up(it) >= self.replicas && self.spans_sites(it));
+            && self.serving().all(|it| self.caught_up(it) >= self.replicas);
         for usage in self.serving().filter_map(Shard::usage) {
             status.rules += usage.rules;
             status.classes += usage.classes;
@@ -48,7 +48,6 @@ impl Fleet {
                 name: name.to_string(),
                 role: "verifier".into(),
                 address: Some(verifier.report.address.clone()).filter(|it| !it.is_empty()),
-                site: verifier.report.site.as_ref().map(Name::to_string),
                 up,
                 caught_up: up && self.has_shards() && own.all(|it| self.has_caught_up(it)),
                 memory_bytes: up.then_some(verifier.report.memory_bytes),

@@ -67,8 +67,8 @@ pub struct Traffic {
     /// The last step that it has been given.
     pub logged: Position,
     pub has_uncommitted: bool,
-    /// The least time between entries that go alone, which is 0 at usual rates.
-    pub round_us: u64,
+    /// The least time between entries that go alone, which is 0 unless the cluster is short of cores.
+    pub spacing_us: u64,
 }
 
 /// What a change with a used `seq` turns out to be.
@@ -206,15 +206,9 @@ impl Verdicts {
         self.owed.note_old_commit(through, unix_us);
     }
 
-    pub fn handle_committed(
-        &mut self,
-        through: Position,
-        (now_us, round_us): (u64, u64),
-        network: &Network,
-    ) {
+    pub fn handle_committed(&mut self, through: Position, now_us: u64, network: &Network) {
         let after = std::mem::replace(&mut self.committed, through);
-        // A verdict takes up to two rounds more.
-        self.acks.plan(after, through, now_us + 2 * round_us);
+        self.acks.plan(after, through, now_us);
         self.owed.note_commit(through, now_us);
         for position in (after.0 + 1..=through.0).map(Position) {
             self.handle_answer(position, None, network);
@@ -398,10 +392,10 @@ impl Verdicts {
         self.proposed < self.owed.overdue() || self.proposed < self.window.answered()
     }
 
-    fn due_us(&mut self, Traffic { logged, has_uncommitted, round_us }: Traffic) -> Option<u64> {
+    fn due_us(&mut self, Traffic { logged, has_uncommitted, spacing_us }: Traffic) -> Option<u64> {
         let pause_us = if self.decided.iter().any(|&it| it <= logged) {
             // An entry that followed another at once would only wait for that one's sync.
-            round_us.max(if has_uncommitted { SPACING_US } else { 0 })
+            spacing_us.max(if has_uncommitted { SPACING_US } else { 0 })
         } else if self.may_move_mark() {
             MARK_ALONE_US
         } else {

@@ -206,33 +206,6 @@ fn the_last_shard_takes_filters_for_any_vrf_only_when_one_is_added() {
 }
 
 #[test]
-fn a_vrf_that_was_turned_down_leaves_it_no_stale_filters() {
-    for fails_over in [false, true] {
-        let (mut world, _) = start(1, &THREE, Some(3));
-        let turn = |port| {
-            let own = deny("turn", r#""dst": "10.0.1.0/24""#);
-            own.replace(r#""deny""#, &format!(r#"{{"ports": ["{port}"]}}"#))
-        };
-        world.report("s0", 1, &[&turn("right")]);
-        world.report("s1", 1, &[&turn("left")]);
-        let line = r#"{"edits": [{"op": "add_vrf", "vrf": "tenant"}]}"#;
-        let turned_down = world.edit(Some(GateMode::IfSafe), &[line]).expect("it loops");
-        assert!(turned_down.violations.iter().any(|it| it.kind == Kind::Loop), "{turned_down:?}");
-        if fails_over {
-            world.replace_leader();
-        }
-        // After so many, the leader sends a filter only where it can match.
-        let delete = |id| format!(r#"{{"op": "delete_filter", "id": "{id}"}}"#);
-        (1..40).for_each(|seq| world.report("s3", seq, &[&delete("none")]));
-        world.ticks(1000);
-        world.report("s1", 2, &[&delete("turn")]);
-        assert!(world.edit(None, &[line]).is_none());
-        let (_, verdict) = world.ledger.verdicts(Position(0)).map(Result::unwrap).last().unwrap();
-        assert!(verdict.violations.iter().all(|it| it.kind != Kind::Loop), "{verdict:?}");
-    }
-}
-
-#[test]
 fn and_the_names_of_ports_that_have_come_and_gone() {
     let (mut world, _) = start(1, &THREE, Some(1));
     world.ticks(100);

@@ -57,7 +57,6 @@ struct Tally {
     /// The undos that have had a later change of their rule gated again.
     made_way: usize,
     lost_runs: usize,
-    excused_runs: usize,
 }
 
 struct Run<'a> {
@@ -341,7 +340,6 @@ fn try_seed(seed: u64, is_short: bool, (sender, will_confirm): (Sender, bool), t
             // A failed change's inverse may cover only a part of one that a plain undo has left pending.
             let is_due = sender == Sender::SaysNothing && run.change_at(at).1.ops.len() > 1;
             run.tally.lost_runs += usize::from(!is_due);
-            run.tally.excused_runs += usize::from(is_due);
             return;
         }
         if tick >= busy_ticks && controllers.iter().all(|it| matches!(it, Controller::Idle)) {
@@ -388,8 +386,7 @@ fn try_seeds(senders @ (_, will_confirm): (Sender, bool), is_short: bool) {
     let runs = if is_short { 16 * seeds } else { seeds };
     (0..runs).for_each(|seed| try_seed(seed as u64, is_short, senders, &mut tally));
     println!("{tally:?}");
-    let Tally { installs, inverses, tunnels, stalls, crashes, made_way, lost_runs, excused_runs } =
-        tally;
+    let Tally { installs, inverses, tunnels, stalls, crashes, made_way, lost_runs } = tally;
     // Each crash holds up nearly all the others for 40 s.
     assert!(installs > if will_confirm { 50 } else { 100 } * seeds);
     assert!(inverses.min(tunnels) > seeds && 3 * stalls.max(crashes) > seeds && made_way > 0);
@@ -397,5 +394,4 @@ fn try_seeds(senders @ (_, will_confirm): (Sender, bool), is_short: bool) {
     // Those say so even of what they have confirmed, which loses about one long run in a hundred.
     let may_be_lost = if senders == (Sender::SaysNotInstalled, false) { seeds / 32 } else { 0 };
     assert!(lost_runs <= may_be_lost, "{lost_runs} runs need a resync");
-    assert!(excused_runs <= runs / 8, "{excused_runs} runs ended before their last checks");
 }

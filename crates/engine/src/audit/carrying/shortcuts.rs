@@ -2,7 +2,6 @@
 //!
 //! | if | then |
 //! |---|---|
-//! | The step alters none of its paths, and can't expect an excused fault again | The excuses stay as they are |
 //! | The sites that matter have few switches upstream, and share no finding with others | Only those are walked |
 //! | The step leads nothing new to an excused site, alters no delivery, and ends no mistake | The excuses stay as they are |
 
@@ -12,7 +11,6 @@ use hopcheck_core::Cause;
 use hopcheck_model::{Kind, Scope, SwitchId};
 
 use super::{Excused, Outcome, Outcomes, Walk, Work, get};
-use crate::altered::altered_switches;
 use crate::area::changed_switches;
 use crate::audit::sites::{Mark, Root, Site};
 use crate::audit::vicinity::{Shift, States, is_isolated, switch_of, upstream};
@@ -33,15 +31,6 @@ impl<E: Excused> Walk<'_, E> {
         self.carry.forgiving.is_empty().then_some(())?;
         let (network, has) = (class.plane.network(), |kind| topics.contains(&(kind, None)));
         let is_expected = |kind| self.carry.expects.iter().any(|it| it.kind == kind);
-        let is_lapsed =
-            Scope::from_iter(own.ranges().iter().flat_map(|&it| self.carry.lapsed.within(it)))
-                == *own;
-        if self.only_forwards
-            && (excused.is_empty() || self.carry.expects.is_empty())
-            && altered_switches(class).is_empty()
-        {
-            return Some(Outcomes { is_deepened: is_lapsed, ..Outcomes::default() });
-        }
         let spared = |bdd: &mut Bdd, cause: &Cause| {
             let site = Site::Loss(network.switch_name(switch_of(cause)).clone());
             let own = excused.iter().map(|it| (&self.carry.excuses[it.0], it.1));
@@ -70,6 +59,9 @@ impl<E: Excused> Walk<'_, E> {
         expected.is_empty().then_some(())?;
         let shift = shift.or_else(|| Shift::of(walker, class, states, spared))?;
         let is_excused = |switch| switches.contains(&Some(switch));
+        let is_lapsed =
+            Scope::from_iter(own.ranges().iter().flat_map(|&it| self.carry.lapsed.within(it)))
+                == *own;
         // Only a walk from all starts shows that a dead end has lasted.
         let is_lapsed =
             is_lapsed && !(self.carry.may_bring_dead_ends && sites.contains(&&Site::DeadEnd));

@@ -48,9 +48,6 @@ impl Scene {
 
     /// One round of each part, after what is there now has come of age.
     pub fn round(&mut self) {
-        if self.leader.needs_owed_verdicts {
-            self.world.settle_owed_verdicts();
-        }
         let (ledger, waivers) = (self.world.ledger(), &self.world.waivers);
         self.now_ms += AFTER_MS;
         self.leader.track(&ledger, waivers, self.now_ms, false);

@@ -34,8 +34,6 @@ struct Mix {
     has_a_leak: bool,
     /// The first rack denies hundreds of sources.
     has_a_blocklist: bool,
-    /// Most verdicts stay owed, unless a sweep asks for them.
-    has_a_backlog: bool,
 }
 
 const PLAIN: Mix = Mix {
@@ -43,7 +41,6 @@ const PLAIN: Mix = Mix {
     has_uplink_shuts: false,
     has_a_leak: false,
     has_a_blocklist: false,
-    has_a_backlog: false,
 };
 const FIREWALLED: Mix = Mix { is_firewalled: true, ..PLAIN };
 const LEAKY: Mix = Mix { has_a_leak: true, has_uplink_shuts: true, ..PLAIN };
@@ -87,7 +84,6 @@ impl Trial {
             headers.extend(headers.clone().into_iter().flat_map(from));
         }
         let mut scene = fabric.scene();
-        scene.world.owes_verdicts = mix.has_a_backlog;
         // No page depends on the faults' histories, and exact ones take most of the time.
         scene.leader.tracker.limits.whole = 0;
         if seed.is_multiple_of(3) {
@@ -329,11 +325,6 @@ fn so_it_is_when_uplinks_are_shut() {
 #[test]
 fn so_it_is_with_both() {
     check_all(Mix { has_uplink_shuts: true, ..FIREWALLED });
-}
-
-#[test]
-fn so_it_is_while_verdicts_are_owed() {
-    check_all(Mix { has_a_backlog: true, has_uplink_shuts: true, ..FIREWALLED });
 }
 
 #[test]

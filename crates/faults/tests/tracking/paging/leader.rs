@@ -30,8 +30,6 @@ pub struct Leader {
     pub is_unchecked: bool,
     /// Whether the shards are too slow to finish a sweep.
     pub is_overtaxed: bool,
-    /// Whether the last sweep was no use without the verdicts that are owed.
-    pub needs_owed_verdicts: bool,
     /// Whether alerts are off.
     pub is_off: bool,
     pub after_ms: u64,
@@ -56,7 +54,6 @@ impl Leader {
             paged,
             is_unchecked: false,
             is_overtaxed: false,
-            needs_owed_verdicts: false,
             is_off: false,
             after_ms: AFTER_MS,
             log: Ancestry::default(),
@@ -205,7 +202,7 @@ impl Leader {
     /// The shards audit for the tracker only if they are `asked` to.
     pub fn track(&mut self, ledger: &Ledger, _: &[Waiver], now_ms: u64, asked: bool) {
         let (head, tracker) = (ledger.head(), &mut self.tracker);
-        tracker.advance(ledger, head.settled(), now_ms, &|| false).unwrap();
+        tracker.advance(ledger, head.stored, now_ms, &|| false).unwrap();
         if asked {
             let all = Scope::everything();
             let shard = reads::engine_at(ledger, head.stored, &all, &head.targets, |_| true);
@@ -232,11 +229,6 @@ impl Leader {
         if has_moved || self.pages.has_news_for(&self.stored_pages) {
             self.stored_pages = self.pages.clone();
         }
-    }
-
-    /// A round in the pause after a long look.
-    pub fn follow_without_a_look(&mut self, ledger: &Ledger, now_ms: u64) {
-        self.pages.handle_progress(&ledger.head(), &self.conditions(&[], now_ms));
     }
 
     /// Has the shards sweep, if that is needed. Their answer waits for the next round.
@@ -266,8 +258,7 @@ impl Leader {
                     &addresses[..addresses.len().min(4)]
                 );
             }
-            self.needs_owed_verdicts = swept.needs_owed_verdicts;
-            self.swept = Some(swept).filter(|it| !it.needs_owed_verdicts);
+            self.swept = Some(swept);
         }
     }
 

@@ -58,33 +58,7 @@ fn a_loop_whose_verdict_was_owed_pages_once_that_is_settled_with_no_sweep() {
 }
 
 #[test]
-fn an_alert_begins_and_ends_while_the_verdicts_of_both_steps_are_owed() {
-    let mut scene = Fabric::new().scene();
-    scene.world.owes_verdicts = true;
-    scene.lead("spine1", RACKS[0], &["d2"]);
-    assert_eq!(scene.settle(), 1);
-    scene.lead("spine1", RACKS[0], &["d1"]);
-    assert_eq!(scene.settle(), 0);
-    assert_eq!(scene.world.ledger().head().settled(), Position(0));
-}
-
-/// Taken for a loss, it would leave the denied port owed.
-#[test]
-fn a_sweep_waits_for_the_owed_verdict_of_a_step_that_sends_a_prefix_on_to_another_rack() {
-    let mut scene = Fabric::new().scene();
-    scene.world.owes_verdicts = true;
-    scene.lead("leaf2", RACKS[0], &["h1"]);
-    scene.lead("spine1", RACKS[0], &["d2"]);
-    scene.leader.sweep(&scene.world.ledger(), &[], scene.now_ms);
-    assert!(!scene.leader.needs_owed_verdicts);
-    scene.round();
-    scene.lead("leaf1", RACKS[0], &["up1"]);
-    scene.leader.sweep(&scene.world.ledger(), &[], scene.now_ms);
-    assert!(scene.leader.needs_owed_verdicts);
-}
-
-/// leaf2 is on the loop, and has been stale since before it.
-fn with_a_suspected_loop() -> Scene {
+fn a_suspected_loop_pages_once_the_switches_on_it_are_known_past_its_beginning() {
     let suspected =
         Fabric::new().scene().world.submit("spine1", vec![via(RACKS[0], &["d2"])]).violations;
     let mut scene = Fabric::new().scene();
@@ -103,25 +77,6 @@ fn with_a_suspected_loop() -> Scene {
         "d2",
         Some(Judgement { suspected, doubt: Some(Reason::Stale), ..Judgement::default() }),
     );
-    scene
-}
-
-#[test]
-fn a_page_that_no_longer_waits_for_a_switch_comes_even_if_the_next_look_is_a_round_later() {
-    let mut scene = with_a_suspected_loop();
-    scene.settle();
-    scene.leader.is_overtaxed = true;
-    scene.leader.blind.clear();
-    for _ in 0..3 {
-        scene.leader.follow_without_a_look(&scene.world.ledger(), scene.now_ms);
-        scene.round();
-    }
-    assert_eq!(scene.leader.paged("kind"), ["loop"].into());
-}
-
-#[test]
-fn a_suspected_loop_pages_once_the_switches_on_it_are_known_past_its_beginning() {
-    let mut scene = with_a_suspected_loop();
     for _ in 0..2 {
         scene.settle();
         assert_eq!(scene.leader.paged("alertname"), ["HopcheckBlindSpot"].into());

@@ -51,9 +51,6 @@ pub struct World {
     pub has_flaps: bool,
     /// Whether prefixes also move between racks, and filters, groups and resyncs come in.
     pub is_varied: bool,
-    /// Whether most verdicts are stored as owed, and the real ones of those.
-    pub owes_verdicts: bool,
-    owed: Vec<(Position, Judgement)>,
     /// The rack whose host port is down.
     down: Option<&'static str>,
     engine: Engine,
@@ -153,8 +150,6 @@ impl World {
             granted: Vec::new(),
             has_flaps: false,
             is_varied: false,
-            owes_verdicts: false,
-            owed: Vec::new(),
             down: None,
             engine,
             targets,
@@ -301,18 +296,10 @@ impl World {
         let own = Step { entangled: step.entangled, ..own };
         let steps = vec![Placed { position, step: Arc::new(step), stamp: None }];
         self.log(Entry::Batch(Batch { unix_us: position.0 * STEP_US, steps }));
-        let mut exception = (!judgement.is_safe()).then(|| (position, judgement.clone()));
-        if self.owes_verdicts && !position.0.is_multiple_of(4) {
-            self.owed.push((position, judgement.clone()));
-            exception = Some((position, Judgement::owed()));
-        }
+        let exception: Option<(Position, _)> =
+            (!judgement.is_safe()).then(|| (position, judgement.clone()));
         self.log(Entry::Verdicts { through: position, exceptions: Vec::from_iter(exception) });
         (own, judgement)
-    }
-
-    pub fn settle_owed_verdicts(&mut self) {
-        let (through, exceptions) = (self.ledger().head().stored, std::mem::take(&mut self.owed));
-        self.log(Entry::Verdicts { through, exceptions });
     }
 
     pub fn log(&mut self, entry: Entry) {

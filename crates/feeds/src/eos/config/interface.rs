@@ -5,8 +5,8 @@ use std::net::IpAddr;
 
 use hopcheck_model::{Hook, Match, Name, Prefix, Stage};
 
+use super::line::{self, ConfigLine};
 use super::{BOTH_WAYS, RunningConfig, UNKNOWN, doubt, is_harmless, known, packets_of, svis, to};
-use crate::config_lines::{self as line, ConfigLine};
 use crate::device::{Address, Device, InterfaceKind, gateway, host};
 
 /// Gives an interface what only its configuration says: its VRF, its VLAN and its virtual addresses.

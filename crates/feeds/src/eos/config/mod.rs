@@ -5,6 +5,7 @@
 
 mod interface;
 mod known;
+mod line;
 mod switched;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +14,7 @@ use std::ops::RangeInclusive;
 
 use hopcheck_model::{Family, Hook, Match, Name, Prefix, Stage};
 
-use crate::config_lines::{self as line, ConfigLine, note_route};
+use self::line::ConfigLine;
 use crate::device::{DEFAULT_VRF, Device, Resolution, host};
 
 const UNKNOWN: &str = "this line of its configuration isn't read";
@@ -214,6 +215,13 @@ fn decap_addresses(group: &ConfigLine) -> Option<Vec<Prefix>> {
     let all = group.settings(&["tunnel", "decap-ip"]).map(|it| it.first()?.parse().ok());
     let all = all.collect::<Option<Vec<_>>>()?;
     (!all.is_empty() && !group.has(&["tunnel", "decap-interface"])).then_some(all)
+}
+
+/// Its distance follows its port or gateway, and comes before any keyword.
+fn note_route(device: &mut Device, vrf: &str, dst: &str, rest: &[&str]) {
+    let words =
+        rest.iter().take_while(|it| !matches!(**it, "tag" | "name" | "metric" | "label" | "vni"));
+    words.for_each(|it| device.note_static_route(vrf, dst, it));
 }
 
 fn fix_neighbour(device: &mut Device, vrf: &str, ip: &str, mac: &str) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use hopcheck_model::Name;
 
 use super::RunningConfig;
-use crate::config_lines::{self as line, ConfigLine};
+use super::line::{self, ConfigLine};
 use crate::device::Device;
 
 const DEFAULT_VLAN: u16 = 1;

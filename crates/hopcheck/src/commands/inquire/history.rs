@@ -1,7 +1,7 @@
 //! `hopcheck history`.
 
 use crate::commands::remote::Server;
-use crate::output::{Escaped, Exit, Plain, Printer, progress};
+use crate::output::{Escaped, Exit, Plain, Printer};
 use hopcheck_api::HistoryRequest;
 use hopcheck_model::{At, Notice, Prefix, Verdict};
 use serde_json::value::RawValue;
@@ -40,9 +40,6 @@ pub struct Args {
     /// List no more than this many, or with 0, all
     #[arg(long, value_name = "COUNT", default_value_t = 100)]
     limit: u32,
-    /// Sum them all up instead: who changed what, and with which results
-    #[arg(long, conflicts_with = "limit")]
-    summary: bool,
 }
 
 /// What a line has beside its verdict.
@@ -74,15 +71,8 @@ impl Args {
             from: text(self.from),
             until: text(self.until),
             turned_down: self.turned_down,
-            summary: self.summary,
             ..HistoryRequest::default()
         };
-        if self.summary {
-            let (client, spinner) = (self.server.connect()?, progress::spinner("searching"));
-            let lines = client.lines(async |mut stub| stub.history(request.clone()).await).await?;
-            drop(spinner);
-            return super::activity::print(lines, printer);
-        }
         let most = if self.limit == 0 { u32::MAX } else { self.limit };
         let (client, mut found) = (self.server.connect()?, 0);
         loop {

@@ -1,11 +1,9 @@
 //! The commands about intents, faults and waivers, and questions about any cut.
 
-mod activity;
 mod alerts;
 mod diff;
 mod faults;
 mod history;
-mod incidents;
 mod intents;
 mod source;
 mod suggest;
@@ -13,7 +11,6 @@ mod switch;
 mod tables;
 mod trace;
 mod waivers;
-mod whatif;
 
 pub use source::Source;
 
@@ -24,8 +21,6 @@ use crate::output::Printer;
 pub enum Command {
     Intents(intents::Args),
     Faults(faults::Args),
-    Incidents(incidents::Args),
-    Labels(incidents::LabelsArgs),
     Alerts(alerts::Args),
     Waive(waivers::GrantArgs),
     Maintenance(waivers::WindowArgs),
@@ -35,7 +30,6 @@ pub enum Command {
     Switch(switch::Command),
     Trace(trace::Args),
     Diff(diff::Args),
-    Whatif(whatif::Args),
     Show(tables::ShowArgs),
     Export(tables::ExportArgs),
 }
@@ -45,8 +39,6 @@ impl Command {
         match self {
             Command::Intents(args) => args.run(printer),
             Command::Faults(args) => block_on(args.run(printer)),
-            Command::Incidents(args) => block_on(args.run(printer)),
-            Command::Labels(args) => block_on(args.run(printer)),
             Command::Alerts(args) => block_on(args.run(printer)),
             Command::Waive(args) => block_on(args.run(printer)),
             Command::Maintenance(args) => block_on(args.run(printer)),
@@ -55,7 +47,6 @@ impl Command {
             Command::Switch(command) => block_on(command.run(printer)),
             Command::Trace(args) => args.run(printer),
             Command::Diff(args) => args.run(printer),
-            Command::Whatif(args) => args.run(printer),
             Command::Show(args) => block_on(args.run(printer)),
             Command::Export(args) => block_on(args.run(printer)),
         }

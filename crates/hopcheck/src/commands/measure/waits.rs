@@ -76,9 +76,6 @@ pub struct Waits {
     pub p99_ms: Wait,
     pub p999_ms: Wait,
     pub max_ms: Wait,
-    /// How many had no answer, or `unknown`.
-    #[serde(default)]
-    pub endless: usize,
 }
 
 impl FromIterator<Wait> for Waits {
@@ -99,7 +96,6 @@ impl FromIterator<Wait> for Waits {
             p99_ms: at(990),
             p999_ms: at(999),
             max_ms: at(1000),
-            endless: count - waits.partition_point(|&it| it < Wait::ENDLESS),
         }
     }
 }
@@ -110,9 +106,8 @@ impl Waits {
 
 impl fmt::Display for Waits {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Waits { count, p50_ms, p90_ms, p99_ms, p999_ms, max_ms, endless } = self;
-        write!(f, "{count:>9} {p50_ms:>9} {p90_ms:>9} {p99_ms:>9} {p999_ms:>9} {max_ms:>9}")?;
-        if *endless > 0 { write!(f, " ({endless})") } else { Ok(()) }
+        let Waits { count, p50_ms, p90_ms, p99_ms, p999_ms, max_ms } = self;
+        write!(f, "{count:>9} {p50_ms:>9} {p90_ms:>9} {p99_ms:>9} {p999_ms:>9} {max_ms:>9}")
     }
 }
 
@@ -129,6 +124,5 @@ mod tests {
         };
         assert_eq!((waits(2).p50_ms, waits(2).p99_ms), (Wait::from_us(100), Wait::from_us(198)));
         assert_eq!((waits(2).max_ms, waits(3).p99_ms), (Wait::ENDLESS, Wait::ENDLESS));
-        assert_eq!([0, 3].map(|it| waits(it).endless), [0, 3]);
     }
 }

@@ -2,7 +2,6 @@
 
 use anyhow::{Context, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use hopcheck_model::Labelling;
 use hopcheck_model::json::{self, Json};
 use hopcheck_net::{Config, Node, Role};
 use std::fs;
@@ -38,9 +37,6 @@ pub struct Layout {
     /// How many ranges to cut the addresses into at first [default: by the base's size]
     #[arg(long, value_name = "COUNT", value_parser = count())]
     shards: Option<usize>,
-    /// Work in rounds of this length even at low rates, which takes fewer cores and more time [default: 0]
-    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u8).range(..=10))]
-    round_ms: Option<u8>,
     /// How far a switch's clock may be from true time [default: 1000]
     #[arg(long, value_name = "US")]
     clock_error_us: Option<u64>,
@@ -112,7 +108,6 @@ impl Layout {
             (Role::Verifier, verifiers),
         ])?;
         config.shards = self.shards.or(config.shards);
-        config.round_ms = self.round_ms.unwrap_or(config.round_ms);
         let time = &mut config.time;
         time.clock_error_us = self.clock_error_us.unwrap_or(time.clock_error_us);
         time.max_wait_ms = self.max_wait_ms.unwrap_or(time.max_wait_ms);
@@ -126,8 +121,7 @@ impl Layout {
             ensure!(resuming, "{} holds no cluster yet, so give --network", dir.display());
             return Ok(());
         };
-        let ((network, labels), copy) =
-            (json::read_labelled_network(given)?, dir.join(NETWORK_FILE));
+        let (network, copy) = (json::read_network(given)?, dir.join(NETWORK_FILE));
         if resuming {
             ensure!(
                 json::read_network(&copy)? == network,
@@ -146,12 +140,9 @@ impl Layout {
             );
             return Ok(());
         }
-        let mut written = serde_json::to_value(Json(&network, &network))?;
-        for Labelling { switch, labels } in labels.0 {
-            let id = network.switch_id(&switch).expect("the file has it");
-            written["switches"][id.index()]["labels"] = serde_json::to_value(labels)?;
-        }
-        replace_durably(&copy, |draft| Ok(fs::write(draft, format!("{written}\n"))?))
+        replace_durably(&copy, |draft| {
+            Ok(fs::write(draft, format!("{}\n", Json(&network, &network)))?)
+        })
     }
 
     fn nodes(&self, roles: [(Role, usize); 3]) -> anyhow::Result<Vec<Node>> {

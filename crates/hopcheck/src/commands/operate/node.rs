@@ -1,7 +1,7 @@
 //! `hopcheck node`.
 
 use crate::output::start_logging;
-use hopcheck_net::{Config, Role, check_name};
+use hopcheck_net::{Config, Role};
 use std::path::PathBuf;
 
 /// Run one node of a cluster, until SIGTERM or SIGINT
@@ -16,30 +16,16 @@ pub struct Args {
     /// Which of its nodes to run
     #[arg(long, env = "HOPCHECK_NODE")]
     name: String,
-    /// Its site, if the cluster file names none, as where a scheduler places the nodes
-    #[arg(long, env = "HOPCHECK_SITE")]
-    site: Option<String>,
 }
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        // Kubernetes gives an empty value for a label that a pod lacks.
-        let site = self.site.filter(|it| !it.is_empty());
-        run(Config::load(&self.config)?, self.config, &self.name, site)
+        run(Config::load(&self.config)?, self.config, &self.name)
     }
 }
 
-/// `config` has been read from `file`. The node is in `site`, unless that names another.
-pub fn run(
-    mut config: Config,
-    file: PathBuf,
-    name: &str,
-    site: Option<String>,
-) -> anyhow::Result<()> {
-    site.iter().try_for_each(|it| check_name("--site", it)).map_err(anyhow::Error::msg)?;
-    if let Some(own) = config.nodes.iter_mut().find(|it| it.name == name) {
-        own.site = own.site.take().or(site);
-    }
+/// `config` has been read from `file`.
+pub fn run(config: Config, file: PathBuf, name: &str) -> anyhow::Result<()> {
     config.follow_log_id(file)?;
     let node = config.node(name)?;
     let role = node.role;

@@ -17,7 +17,7 @@ use std::time::{Duration, UNIX_EPOCH};
 /// Longer lists are cut short for people. `--json` has more.
 const LISTED: usize = 5;
 
-/// Show the incidents, the blind switches, the lag and the cluster's nodes
+/// Show a cluster's nodes, shards, lag, slowest changes, stale switches and held changes
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -25,9 +25,6 @@ pub struct Args {
     /// Print only the log's name, which a restore changes, for `wait`, `confirm` and `undo`
     #[arg(long)]
     lineage: bool,
-    /// Also show the shards, how changes were decided, and the slowest
-    #[arg(long, conflicts_with = "lineage")]
-    shards: bool,
 }
 
 impl Args {
@@ -38,12 +35,11 @@ impl Args {
         }
         let text = RawValue::from_string(self.server.connect()?.status().await?)?;
         let status = serde_json::from_str(text.get())?;
-        Ok(printer.either(&text, Overview(&status, self.shards))?)
+        Ok(printer.either(&text, Overview(&status))?)
     }
 }
 
-/// With whether to show the shards.
-struct Overview<'a>(&'a Status, bool);
+struct Overview<'a>(&'a Status);
 
 impl Display for Overview<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -61,10 +57,9 @@ impl Display for Overview<'_> {
             status if status.has_failing_webhook() => "Ready, but a webhook isn't taking alerts.",
             _ => "Ready.",
         };
-        self.incidents(f)?;
+        writeln!(f, "{health} The leader is {leader}.")?;
         writeln!(f, "Position {position}, lag {lag}, retained from {retained_from}.")?;
         self.owed(f)?;
-        writeln!(f, "\n{health} The leader is {leader}.")?;
         self.releases(f)?;
         if self.0.history_cut_short {
             writeln!(f, "The history is shorter than `[retention]` asks; `max_mib` limits it.")?;
@@ -91,47 +86,6 @@ impl Display for Overview<'_> {
         }
         let nodes = self.0.nodes.iter().map(node_row);
         writeln!(f, "\n{}", table(["node", "role", "address", "state", "memory", ""], nodes))?;
-        if self.1 {
-            self.shards(f)?;
-        }
-        self.alerts(f)?;
-        self.clocks(f)?;
-        self.switches(f)
-    }
-}
-
-impl Overview<'_> {
-    /// And the blind switches, since an incident may hide behind them.
-    fn incidents(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Status { incidents, incident_count, faults_may_be_missing, blind_spots, .. } = self.0;
-        for it in incidents {
-            writeln!(
-                f,
-                "{}  {}",
-                if it.pages { "PAGING  " } else { "incident" },
-                Escaped(it.to_string())
-            )?;
-        }
-        match (incident_count, faults_may_be_missing) {
-            (None, _) => write!(f, "Incidents: not known.")?,
-            (Some(count), true) => {
-                write!(f, "Incidents: {count}, but not everything has been audited.")?
-            }
-            (Some(count), false) => write!(f, "Incidents: {count}.")?,
-        }
-        let has_more = *incident_count > Some(incidents.len() as u64);
-        writeln!(f, "{}", if has_more { " `hopcheck incidents` lists them all." } else { "" })?;
-        let named = Vec::from_iter(
-            blind_spots.iter().take(LISTED).map(|it| Escaped(&it.switch).to_string()),
-        );
-        match blind_spots.len() {
-            0 => writeln!(f, "Blind switches: 0."),
-            count @ ..=LISTED => writeln!(f, "Blind switches: {count} ({}).", named.join(", ")),
-            count => writeln!(f, "Blind switches: {count} ({}, and more).", named.join(", ")),
-        }
-    }
-
-    fn shards(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let shards = self.0.shards.iter().map(|shard| {
             let replicas: Vec<String> = shard.replicas.iter().map(replica).collect();
             let is_known = shard.replicas.iter().any(|it| it.caught_up);
@@ -147,9 +101,14 @@ impl Overview<'_> {
         });
         let columns = ["shard", "destinations", "state", "rules", "classes", "replicas"];
         writeln!(f, "\n{}", table(columns, shards))?;
-        super::decisions::write(f, self.0)
+        super::decisions::write(f, self.0)?;
+        self.alerts(f)?;
+        self.clocks(f)?;
+        self.switches(f)
     }
+}
 
+impl Overview<'_> {
     /// Says nothing unless an upgrade is under way.
     fn owed(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Some(OwedStatus { steps, first, age_us, done_in_us }) = self.0.owed else {
@@ -320,11 +279,10 @@ fn node_row(node: &NodeStatus) -> [String; 6] {
         (true, false) => "catching up",
         (true, true) => "caught up",
     };
-    let site = node.site.as_ref().map(|it| format!(" in {}", Escaped(it))).unwrap_or_default();
     [
         node.name.clone(),
         node.role.clone(),
-        node.address.clone().unwrap_or_default() + &site,
+        node.address.clone().unwrap_or_default(),
         state.into(),
         node.memory_bytes.map(|bytes| HumanBytes(bytes).to_string()).unwrap_or_default(),
         node.note.clone().unwrap_or_default(),

@@ -37,9 +37,6 @@ enum Action {
         /// Replicas of a shard are kept on different machines [default: the host of --address]
         #[arg(long, value_name = "NAME")]
         machine: Option<String>,
-        /// And in different sites. It is needed if the cluster file's verifiers have one
-        #[arg(long, value_name = "NAME")]
-        site: Option<String>,
         /// How many replicas it can keep busy [default: by the machine's cores, at most 10]
         #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
         threads: Option<u16>,
@@ -60,19 +57,16 @@ enum Action {
 impl Args {
     pub fn run(self, printer: &mut Printer) -> anyhow::Result<()> {
         match self.action {
-            Action::Join { config: file, name, address, machine, site, threads } => {
+            Action::Join { config: file, name, address, machine, threads } => {
                 let mut config = Config::load(&file)?;
                 ensure!(
                     config.node(&name).is_err(),
                     "the cluster file lists `{name}`; start it with `hopcheck node`"
                 );
                 let node = Node::new(&name, Role::Verifier, address);
-                // If the file names no sites, the others may have theirs from `node --site`.
-                let has_sites = config.nodes_with(Role::Verifier).any(|it| it.site.is_some());
-                let node = Node { site: site.clone().filter(|_| has_sites), ..node };
                 config.nodes.push(Node { machine, threads: threads.map(usize::from), ..node });
                 config.check().map_err(anyhow::Error::msg)?;
-                node::run(config, file, &name, site)
+                node::run(config, file, &name)
             }
             Action::Retire { config, name, holder } => {
                 let config = Config::load(&config)?;

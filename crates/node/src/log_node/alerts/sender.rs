@@ -132,7 +132,6 @@ impl Sender {
         self.outbox.handle_generation(lineage.generation);
         self.outbox.handle_settings(&urls, now_ms);
         self.outbox.name_cluster(&serving.node.config.cluster);
-        self.outbox.group_by(serving.leadership.desk.incidents.grouping());
 
         let Desk { tracking, pager, delivery, .. } = &*serving.leadership.desk;
         if let Some(paging) = pager.latest().filter(|_| !urls.is_empty()) {

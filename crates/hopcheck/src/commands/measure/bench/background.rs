@@ -13,10 +13,10 @@ use hopcheck_workload::{Event, Scenario, Workload};
 use nix::sys::signal::Signal;
 use serde::Serialize;
 use std::time::{Duration, Instant};
-use tokio::time::{sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout};
 
-/// How long a cluster gets to restore its replicas.
-const PATIENCE: Duration = Duration::from_secs(120);
+/// How long a cluster gets to restore its replicas, or to answer a question.
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum Victim {
@@ -162,20 +162,17 @@ pub fn dry_run_lines(workload: &Workload, per_s: u32, span: Duration) -> Vec<(Du
     times.take_while(|&time| time < span).zip(lines).collect()
 }
 
-/// Asks open loop, and returns each result with its wait. One with no answer by the `end` is unknown.
+/// Asks open loop, and returns each result with its wait.
 pub async fn dry_runs(
     client: &Client,
     lines: Vec<(Duration, Bytes)>,
-    (start, end): (Instant, Instant),
+    start: Instant,
 ) -> Option<Vec<(Outcome, Wait)>> {
     let ask = async |(after, line)| {
         let due = start + after;
         sleep_until(Instant::into(due)).await;
-        let proposal = Proposal { dry_run: true, ..Proposal::default() };
-        let Ok(answered) = timeout_at(end.into(), client.propose(proposal, &[(0, line)])).await
-        else {
-            return (Outcome::Unknown, Wait::ENDLESS);
-        };
+        let proposal = Proposal { dry_run: true, deadline: Some(PATIENCE), ..Proposal::default() };
+        let answered = client.propose(proposal, &[(0, line)]).await;
         match answered.ok().and_then(|mut verdicts| verdicts.pop()).map(|it| it.1.result) {
             Some(result @ (Outcome::Safe | Outcome::Unsafe)) => (result, due.elapsed().into()),
             other => (other.unwrap_or(Outcome::Refused), Wait::ENDLESS),

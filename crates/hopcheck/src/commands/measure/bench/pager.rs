@@ -4,7 +4,7 @@ use crate::commands::measure::waits::Wait;
 use foldhash::HashSet;
 use hopcheck_api::AlertsRequest;
 use hopcheck_client::Client;
-use hopcheck_model::{Op, Prefix};
+use hopcheck_model::Op;
 use hopcheck_workload::Event;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -59,7 +59,7 @@ impl Pager {
         Ok(Self { posts, _listener: listener })
     }
 
-    /// From the incident's first change until an alert names addresses that the incident withdraws.
+    /// From the incident's first change until an alert names a prefix that the incident withdraws.
     pub fn finish(self, start: Instant, events: &[Event]) -> Option<Wait> {
         let own = || events.iter().filter(|it| it.incident);
         let began = start + Duration::from_micros(own().map(|it| it.installed_us).min()?);
@@ -67,19 +67,14 @@ impl Pager {
         let withdrawn = ops.filter(|op| matches!(op, Op::DeleteRoute { .. })).filter_map(Op::route);
         let withdrawn = HashSet::from_iter(withdrawn.map(|it| it.1));
         let is_about_it = |alert: &Alert| {
-            let is_withdrawn = |named: Prefix| withdrawn.iter().any(|it| it.covers(named));
-            named_prefixes(&alert.annotations.destinations).any(is_withdrawn)
+            let words = alert.annotations.destinations.split([',', ' ']);
+            words.filter_map(|it| it.parse().ok()).any(|it| withdrawn.contains(&it))
         };
         let posts = self.posts.lock();
         let page = posts.iter().find(|it| it.0 >= began && it.1.iter().any(is_about_it));
         let wait = page.map_or(Wait::ENDLESS, |it| (it.0 - began).into());
         (!withdrawn.is_empty()).then_some(wait)
     }
-}
-
-/// Each destination begins with a prefix that holds it, and may go on to name some that it leaves out.
-fn named_prefixes(destinations: &str) -> impl Iterator<Item = Prefix> {
-    destinations.split(", ").filter_map(|it| it.split(' ').next()?.parse().ok())
 }
 
 async fn take_post(stream: TcpStream, posts: Posts) -> anyhow::Result<()> {

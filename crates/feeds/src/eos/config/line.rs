@@ -1,21 +1,19 @@
-//! A configuration as a tree of lines, by their indentation, as EOS and NX-OS write it.
+//! A configuration as a tree of lines, by their indentation.
 
 use std::iter::Peekable;
 use std::ops::RangeInclusive;
-
-use crate::device::Device;
 
 /// EOS's own modes nest five deep.
 const DEEPEST: usize = 16;
 
 #[derive(Clone)]
-pub(crate) struct ConfigLine<'a> {
+pub(super) struct ConfigLine<'a> {
     pub words: Vec<&'a str>,
     pub children: Vec<ConfigLine<'a>>,
 }
 
 /// Leaves out comments, banners, and the prompt of a pasted session.
-pub(crate) fn parse(text: &str) -> anyhow::Result<Vec<ConfigLine<'_>>> {
+pub(super) fn parse(text: &str) -> anyhow::Result<Vec<ConfigLine<'_>>> {
     let mut is_in_banner = false;
     let is_a_command = |line: &&str| {
         let first = line.split_whitespace().next().unwrap_or("!");
@@ -68,18 +66,11 @@ impl<'a> ConfigLine<'a> {
 }
 
 /// Reads a list such as `10,20-29`. One that can't be read stands for all.
-pub(crate) fn vlans(list: &str) -> Vec<RangeInclusive<u16>> {
+pub(super) fn vlans(list: &str) -> Vec<RangeInclusive<u16>> {
     let range = |text: &str| {
         let (first, last) = text.split_once('-').unwrap_or((text, text));
         Some(first.parse().ok()?..=last.parse().ok()?)
     };
     let ranges = list.split(',').filter(|it| *it != "none").map(range);
     ranges.collect::<Option<_>>().unwrap_or(vec![0..=4095])
-}
-
-/// For a static route. Its distance follows its port or gateway, and comes before any keyword.
-pub(crate) fn note_route(device: &mut Device, vrf: &str, dst: &str, rest: &[&str]) {
-    let words =
-        rest.iter().take_while(|it| !matches!(**it, "tag" | "name" | "metric" | "label" | "vni"));
-    words.for_each(|it| device.note_static_route(vrf, dst, it));
 }
